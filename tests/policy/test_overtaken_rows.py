@@ -1,5 +1,7 @@
-"""Rows that a patch has overtaken cost Python for each name, and no result depends on what is remembered."""
+"""Rows that a patch has overtaken are read by their names, at no cost in Python for each."""
 
+import cProfile
+import pstats
 import random
 
 import msgspec
@@ -10,7 +12,7 @@ from galewatch.errors import Malformed
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.dealing import route_rows
 from galewatch.evidence.frames.frame import Detail
-from galewatch.evidence.frames.resolver import Resolver, resolved
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native import forward
 from galewatch.policy.inventory import Host, Instance, Patch
@@ -30,32 +32,27 @@ def with_pods(world, *names):
     return world
 
 
-@pytest.fixture
-def asked(monkeypatch):
-    calls, answer = [], Resolver._answer
-    monkeypatch.setattr(Resolver, "_answer", lambda *arguments: calls.append(None) or answer(*arguments))
-    return calls
-
-
-def test_a_name_is_worked_out_again_only_after_a_patch_to_its_service(asked):
+def test_the_same_rows_follow_each_patch_to_their_service():
     world = with_pods(bare_world(), "old")
-    world.grow({"service": 10, "instance": 100})  # Growth forgets every answer.
     entry = entry_of(index_of(world).rows([of_pod("old"), of_pod("new"), of_pod("never")] * 500))
     with_pods(world, "new")
-    for turn in range(3):
-        assert counted(Samples.read([entry]), world) == [None, (("a", "h1", None, "new"), 0), None] * 500
-        world.apply(Patch(services=[listing("b", Instance(f"other-{turn}", "h1"))]))
-    assert len(asked) == 3
+    assert counted(Samples.read([entry]), world) == [None, (("a", "h1", None, "new"), 0), None] * 500
     with_pods(world, "never")
     assert counted(Samples.read([entry]), world) == [None, None, (("a", "h1", None, "never"), 0)] * 500
-    assert len(asked) == 6
 
 
-def test_the_names_of_undeclared_signals_are_not_read(asked):
-    world = with_pods(bare_world(), "old")
-    entry = entry_of(index_of(world).rows([of_pod(f"p{n}", f"metric_{n}") for n in range(500)]))
-    assert not resolved(Samples.read([entry]), with_pods(world, "p1")).series.any()
-    assert len(asked) == 1
+def test_overtaken_rows_take_no_step_of_python_each():
+    def calls_for(count):
+        world, pods = with_pods(bare_world(), "old"), [f"p{number}" for number in range(count)]
+        undeclared = [of_pod(pod, f"metric_{pod}") for pod in pods]
+        samples = Samples.read([entry_of(index_of(world).rows([*map(of_pod, pods), *undeclared]))])
+        with_pods(world, *pods)
+        with cProfile.Profile() as profile:
+            run = resolved(samples, world)
+        assert run.series[:count].all() and not run.series[count:].any()
+        return pstats.Stats(profile).total_calls
+
+    assert calls_for(500) <= calls_for(5)
 
 
 def test_a_dropped_signals_rows_never_count_for_the_subjects_that_growth_gives_its_numbers():
@@ -72,9 +69,7 @@ def test_a_dropped_signals_rows_never_count_for_the_subjects_that_growth_gives_i
     assert not resolved(Samples.read([entry]), world).series.any()
 
 
-@pytest.mark.parametrize("answers_max", [2, 8, 64])
-def test_rows_keep_their_names_when_answers_are_forgotten_or_too_long_to_keep(answers_max, monkeypatch):
-    monkeypatch.setattr(forward, "ANSWERS_MAX", answers_max)
+def test_rows_keep_their_names_however_long_those_are():
     world = with_pods(bare_world(), "old")
     names = random.Random(0).choices([*(f"p{n}" for n in range(20)), "x" * 5000, "y" * 5000], k=400)
     entry = entry_of(index_of(world).rows(list(map(of_pod, names))))

@@ -1,27 +1,34 @@
-"""Python's side of `forward.c`, which finds details and remembers the answers about doubtful rows."""
+"""Python's side of `forward.c`, which looks up the names of the rows that a patch may have overtaken."""
 
-import ctypes
 from array import array
 from collections.abc import Iterable, Sequence
 from ctypes import c_char_p, c_int64, c_void_p
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.arenas import reserved
+from galewatch.native.adjacency import Placement
 from galewatch.native.deal import unfilled_bytes
-from galewatch.native.library import kernel
+from galewatch.native.library import Integers, address, function_address, kernel
+from galewatch.native.map import InstanceMap
+from galewatch.native.slot_index import SlotIndex
 
-DONE, WANTS_DETAILS, WANTS_ANSWER, BEYOND = range(4)
-CURRENT = -1
-ANSWERS_MAX = 1 << 17
-"""A power of two. With so many, or with no room for their questions, all are forgotten."""
-_QUESTIONS_BYTES = 12 << 20
+SIGNAL, SERVICE, HOST, TENANT, ID = range(5)
+"""The columns of a table of names, which is a `struct names` for each row."""
+NO_SLOT, NOT_GIVEN = -1, -2
 
 _locate = kernel("locate_details", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p, brief=True)
-_forward = kernel("forward_rows", c_void_p, brief=True)
-_answer = kernel("answer_and_go_on", c_void_p, *[c_int64] * 4, brief=True)
+_list_absent = kernel("list_absent", c_void_p, c_int64, c_void_p, c_int64, c_void_p, brief=True)
+_read_keys = kernel(
+    "read_keys",
+    *(c_char_p, c_char_p, c_int64, c_int64, c_void_p, c_int64, c_char_p, c_int64, c_char_p, c_void_p),
+    brief=True,
+)
+_find_instances = kernel("find_instances", *[c_void_p] * 4, c_int64, c_void_p, c_void_p, brief=True)
+_FIND_LIVE = function_address("map_find_live")
+_NO_NAMES = np.array([[0, NOT_GIVEN, NOT_GIVEN, NOT_GIVEN, 0]], np.int64)
 
 
 def locate_details(details: bytes, firsts: Sequence[int], rows: int) -> bytes:
@@ -32,43 +39,49 @@ def locate_details(details: bytes, firsts: Sequence[int], rows: int) -> bytes:
     return places
 
 
-class ForwardCursor(ctypes.Structure):
-    """`struct memo`: the answers, the world's tables, a run's columns, a frame's details, and its place."""
-
-    _fields_ = (
-        *((name, c_void_p) for name in ("slots", "answers", "is_known", "questions")),
-        ("signals", c_char_p),
-        *((name, c_int64) for name in ("signals_size", "answers_max", "questions_max")),
-        *((name, c_int64) for name in ("answer_count", "questions_size")),
-        ("present", c_void_p),
-        ("ages", c_void_p),  # By series: how many versions before this epoch began it was last freed.
-        ("series_count", c_int64),
-        *((name, c_void_p) for name in ("positions", "sent", "sent_pods", "series", "pods")),
-        ("unlisted", c_void_p),  # It gets the row, service and answer of each row whose answer has a service.
-        ("are_doubted", c_void_p),  # By row: whether to ask even though its series is present.
-        *((name, c_char_p) for name in ("details", "places")),
-        *((name, c_int64) for name in ("first_position", "place_count", "next", "stop")),
-        *((name, c_int64) for name in ("epoch", "former_epoch")),  # The world's, and the frame's.
-        ("age", c_int64),  # Of the frame's numbers, as in `ages`. 0 if they are of this epoch.
-        *((name, c_int64) for name in ("unlisted_count", "asked", "was_freed")),
-    )
+def absent_rows(series: Integers, table: NDArray[np.bool_]) -> Integers:
+    """Returns the rows whose series has False in the table."""
+    rows = np.empty(len(series), np.int64)
+    known = address(table, np.bool_, 0), len(table)
+    if (
+        count := _list_absent(address(series, np.int64, 0), len(series), *known, address(rows, np.int64, 0))
+    ) < 0:
+        raise Malformed(f"a sample names a series beyond the catalog's {len(table)}")
+    return rows[:count]
 
 
-class ForwardAnswers:
-    def __init__(self, signals: Iterable[str]) -> None:
-        """The names that a row gives count only if they begin with one of these signals."""
-        self.is_known = np.empty(ANSWERS_MAX, np.bool_)
-        """By the number of an answer. Clear one to have its question asked again."""
-        slots, answers = np.zeros(2 * ANSWERS_MAX, np.uint32), reserved(4 * ANSWERS_MAX, np.dtype(np.int64))
-        self._arrays = slots, answers, self.is_known, reserved(_QUESTIONS_BYTES, np.dtype(np.uint8))
-        names = msgspec.msgpack.encode(list(signals))
-        sizes = len(names), ANSWERS_MAX, _QUESTIONS_BYTES, 1
-        self.cursor = ForwardCursor(*(one.ctypes.data for one in self._arrays), names, *sizes)
-        self._at = ctypes.addressof(self.cursor)
+def no_names(count: int) -> Integers:
+    return _NO_NAMES.repeat(count, axis=0)
 
-    def go_on(self) -> int:
-        """From row `cursor.next`, which it leaves where it stopped. Returns why."""
-        return _forward(self._at)
 
-    def answer_and_go_on(self, series: int, pod: int, service: int, is_kept: bool) -> int:
-        return _answer(self._at, series, pod, service, is_kept)
+class KeyReader:
+    """Fills a table of names from the keys among frames' details."""
+
+    def __init__(self, positions: Integers, signals: Iterable[str], indexes: Sequence[SlotIndex]) -> None:
+        """The table has a row for each position. `indexes` has those of services, hosts and tenants."""
+        self.names, self._positions = no_names(len(positions)), positions
+        self._addresses = address(positions, np.int64, 0), address(self.names, np.int64, 0)
+        encoded = msgspec.msgpack.encode(list(signals))
+        self._world = encoded, len(encoded), array("Q", [index.address for index in indexes]).tobytes()
+
+    def read(self, start: int, stop: int, first_position: int, details: bytes, places: bytes) -> None:
+        """Reads these rows of the table, which are of one frame."""
+        (positions, names), count = self._addresses, min(stop, len(self.names)) - start
+        frame = details, places, len(places) // 8, first_position
+        if (
+            _read_keys(*frame, positions + 8 * start, count, *self._world, names + _NO_NAMES.nbytes * start)
+            < 0
+        ):
+            raise Malformed("a frame's details cannot be read")
+
+
+def instances_named(
+    names: Integers, placement: Placement, instances: InstanceMap
+) -> tuple[Integers, Integers]:
+    """Returns two live instances of each row's service, or `NO_SLOT`: the one that has its id, and the only
+    one on its host."""
+    with_id, alone = np.empty((2, len(names)), np.int64)
+    places = (address(column, np.int64, len(names)) for column in (with_id, alone))
+    table = address(names, np.int64, _NO_NAMES.size * len(names)), len(names)
+    _find_instances(placement.address, instances.address, _FIND_LIVE, *table, *places)
+    return with_id, alone

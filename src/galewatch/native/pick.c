@@ -1,6 +1,6 @@
 // Picks rows out of frames whose columns are still packed. Only the series of the other rows are looked at.
 //
-// Rows are first marked, in one byte for each position, and then the marked ones are gathered into columns.
+// Rows are first listed, or marked in one byte for each position. Then those are gathered into columns.
 
 #include "planes.h"
 
@@ -43,31 +43,37 @@ int64_t check_frames(const uint8_t *content, const struct frame *frames, int64_t
     return 0;
 }
 
-// A block of the catalog. A series' bit in `bits` is number `(series + slot_less_series) & slot_mask`.
-struct block {
-    uint64_t stop, slot_less_series, slot_mask;
-    const uint8_t *bits;
-};
-
-struct catalog {
-    const struct block *blocks;
-    const int32_t *coarse;  // For every 2**shift series: the block of the first.
-    uint64_t shift, size;
-};
-
-static inline uint8_t bit_of(const struct catalog *catalog, uint64_t series) {
-    const struct block *block = &catalog->blocks[catalog->coarse[series >> catalog->shift]];
-    while (__builtin_expect(series >= block->stop, 0)) block++;
-    const uint64_t slot = (series + block->slot_less_series) & block->slot_mask;
-    return block->bits[slot >> 3] >> (slot & 7) & 1;
+// Lists the positions of the rows whose series has its bit set, among `size` bits. Returns how many there are.
+// `positions` has room for every row.
+int64_t list_by_bit(
+    const uint8_t *content, const struct frame *frames, int64_t frame_count, const uint64_t *bits, uint64_t size,
+    int64_t *restrict positions
+) {
+    struct piece pieces[COLUMNS];
+    word series[CHUNK];
+    int64_t found = 0;
+    for (const struct frame *frame = frames; frame < frames + frame_count; frame++) {
+        if (!read_frame(content, frame, pieces)) return MALFORMED;
+        for (int64_t start = 0; start < frame->count; start += CHUNK) {
+            const int64_t count = frame->count - start < CHUNK ? frame->count - start : CHUNK;
+            const int64_t first = frame->first + start;
+            weave(&pieces[SERIES], start, start + count, series);
+            // Wanted rows come at random, so this does not branch on them.
+            for (int64_t row = 0; row < count; row++) {
+                if (series[row] >= size) return BEYOND_CATALOG;
+                positions[found] = first + row;
+                found += bits[series[row] >> 6] >> (series[row] & 63) & 1;
+            }
+        }
+    }
+    return found;
 }
 
-// Sets each row's mark to the bit of its series. `marks` begins at position `base`.
-int64_t mark_by_series(
-    const uint8_t *content, const struct frame *frames, int64_t frame_count, const struct catalog *lookup,
-    uint8_t *restrict marks, int64_t base
+// Sets each row's mark to the byte that `cells` has for every 2**shift series. `marks` begins at position `base`.
+int64_t mark_by_cell(
+    const uint8_t *content, const struct frame *frames, int64_t frame_count, const uint8_t *cells, uint64_t shift,
+    uint64_t size, uint8_t *restrict marks, int64_t base
 ) {
-    const struct catalog catalog = *lookup;
     struct piece pieces[COLUMNS];
     word series[CHUNK];
     for (const struct frame *frame = frames; frame < frames + frame_count; frame++) {
@@ -77,8 +83,8 @@ int64_t mark_by_series(
             uint8_t *restrict out = marks + frame->first - base + start;
             weave(&pieces[SERIES], start, start + count, series);
             for (int64_t row = 0; row < count; row++) {
-                if (series[row] >= catalog.size) return BEYOND_CATALOG;
-                out[row] = bit_of(&catalog, series[row]);
+                if (series[row] >= size) return BEYOND_CATALOG;
+                out[row] = cells[series[row] >> shift];
             }
         }
     }
@@ -179,14 +185,21 @@ int64_t gather_rows(
     return 0;
 }
 
-// Copies one consumer's bit of each of `readers` to the bit of its slot. Returns -1 at a slot beyond `size` bytes.
+// The bits of slots `start` to `stop` are kept from bit number `first` on.
+struct range {
+    int64_t start, stop, first;
+};
+
+// Copies one consumer's bit of each of `readers` to its slot's bit in each of the ranges that has that slot.
 int64_t follow_readers(
-    uint8_t *bits, uint64_t size, const uint32_t *slots, const uint64_t *readers, int64_t count, int64_t consumer
+    uint64_t *bits, const struct range *ranges, int64_t range_count, const uint32_t *slots, const uint64_t *readers,
+    int64_t count, int64_t consumer
 ) {
-    for (int64_t at = 0; at < count; at++) {
-        const uint32_t byte = slots[at] >> 3, bit = slots[at] & 7;
-        if (byte >= size) return MALFORMED;
-        bits[byte] = (bits[byte] & ~(1 << bit)) | (readers[at] >> consumer & 1) << bit;
-    }
+    for (const struct range *range = ranges; range < ranges + range_count; range++)
+        for (int64_t at = 0; at < count; at++) {
+            if (slots[at] < range->start || slots[at] >= range->stop) continue;
+            const int64_t bit = range->first + slots[at] - range->start;
+            bits[bit >> 6] = (bits[bit >> 6] & ~(1ull << (bit & 63))) | (readers[at] >> consumer & 1) << (bit & 63);
+        }
     return 0;
 }

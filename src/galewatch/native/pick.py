@@ -1,10 +1,10 @@
 """Picks rows out of frames whose columns are still packed."""
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from ctypes import c_char_p, c_int64, c_uint64, c_void_p
-from itertools import accumulate
-from typing import Any, NamedTuple
+from itertools import chain
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,54 +22,59 @@ FRAME = np.dtype(
 VARIANTS, PODS, KINSHIPS, TARGETS = range(4)
 """The optional columns."""
 _BEYOND_CATALOG = -2
-_COARSE_BITS = 12
+_CELL_BITS = 15
 
 Marks = NDArray[np.bool_]
-Bits = NDArray[np.uint8]
-"""Eight slots to a byte, the first in the lowest bit."""
 
 _FRAMES = c_void_p, c_void_p, c_int64
 _check = kernel("check_frames", *_FRAMES, brief=True)
-_mark_by_series = kernel("mark_by_series", *_FRAMES, c_void_p, c_void_p, c_int64)
+_list_by_bit = kernel("list_by_bit", *_FRAMES, c_void_p, c_uint64, c_void_p)
+_mark_by_cell = kernel("mark_by_cell", *_FRAMES, c_void_p, c_uint64, c_uint64, c_void_p, c_int64)
 _mark_absent = kernel("mark_absent", *_FRAMES, c_void_p, c_uint64, c_void_p, c_int64)
 _mark_matching = kernel("mark_matching", *_FRAMES, c_int64, c_uint64, c_uint64, c_void_p, c_int64)
 _gather = kernel("gather_rows", *_FRAMES, c_void_p, c_int64, c_char_p, brief=True)
-_follow = kernel("follow_readers", c_void_p, c_uint64, c_char_p, c_char_p, c_int64, c_int64, brief=True)
-_SAME_FOR_ALL = np.array([0, 1], np.uint8)
+_follow = kernel(
+    "follow_readers", c_void_p, c_char_p, c_int64, c_char_p, c_char_p, c_int64, c_int64, brief=True
+)
 
 
-class BlockBits(NamedTuple):
-    """The bits of one block of a catalog, whose series are those of the slots from `start` to `stop`."""
+class Bits:
+    def __init__(self, packed: bytes, size: int) -> None:
+        """`packed` has eight bits to a byte, the first in the lowest place. Any that it lacks are 0."""
+        self._words, self.size = np.zeros((size + 63) // 64, np.uint64), size
+        self._words.view(np.uint8)[: len(packed)] = np.frombuffer(packed, np.uint8)
+        self.address = address(self._words, np.uint64, 0)
 
-    start: int
-    stop: int
-    bits: Bits | bool
-    """They are by slot, or the same for all. An array may go on changing in place."""
+    def packed(self) -> bytes:
+        return self._words.tobytes()
 
+    def unpacked(self) -> Marks:
+        return np.unpackbits(self._words.view(np.uint8), count=self.size, bitorder="little").view(np.bool_)
 
-class SeriesBits:
-    """One bit for each series of a catalog."""
-
-    def __init__(self, of_stray: bool, blocks: Sequence[BlockBits]) -> None:
-        self._blocks = blocks = [BlockBits(0, 1, of_stray), *blocks]
-        stops, rows = list(accumulate(block.stop - block.start for block in blocks)), []
-        for (_, stop, bits), after in zip(blocks, stops, strict=True):
-            if isinstance(bits, bool):
-                rows.append((after, 0, 0, _SAME_FOR_ALL.ctypes.data + bits))
-            else:
-                rows.append((after, stop - after, -1, address(bits, np.uint8, (stop + 7) // 8)))
-        self.size, shift = stops[-1], max(0, stops[-1].bit_length() - _COARSE_BITS)
-        coarse = np.searchsorted(stops, np.arange(0, self.size, 1 << shift), "right").astype(np.int32)
-        table = np.array(rows, np.int64)
-        native = np.array([table.ctypes.data, coarse.ctypes.data, shift, self.size], np.int64)
-        self._arrays, self.address = (table, coarse, native), native.ctypes.data
+    def follow_readers(
+        self, ranges: Sequence[tuple[int, int, int]], slots: bytes, readers: bytes, consumer: int
+    ) -> None:
+        """Gives each slot the consumer's bit of its readers. A slot has four bytes, and its readers eight.
+        Each range is a first slot, the slot after the last, and the number of the first one's bit."""
+        if not all(first >= 0 and first + stop - start <= self.size for start, stop, first in ranges):
+            raise ValueError(f"a range of slots does not fit into {self.size} bits")
+        count, native = min(len(slots) // 4, len(readers) // 8), array("q", chain(*ranges)).tobytes()
+        _follow(self.address, native, len(ranges), slots, readers, count, consumer)
 
 
-def follow_readers(bits: Bits, slots: bytes, readers: bytes, consumer: int) -> None:
-    """Gives each slot the consumer's bit of its readers. A slot has four bytes, and its readers eight."""
-    count = min(len(slots) // 4, len(readers) // 8)
-    if _follow(address(bits, np.uint8, 0), len(bits), slots, readers, count, consumer) < 0:
-        raise Malformed("the readers of a slot have changed, and the catalog has no such slot")
+def packed_bits(marks: Marks) -> bytes:
+    return np.packbits(marks, bitorder="little").tobytes()
+
+
+class SeriesRanges:
+    """Some ranges of a catalog's series, rounded outwards so that their table stays in the nearest cache."""
+
+    def __init__(self, ranges: Iterable[tuple[int, int]], size: int) -> None:
+        """Each range is a first series and the one after the last."""
+        self.size, self.shift = size, max(0, size.bit_length() - _CELL_BITS)
+        self.cells = np.zeros((size >> self.shift) + 1, np.bool_)
+        for start, stop in ranges:
+            self.cells[start >> self.shift : (stop - 1 >> self.shift) + 1] = True
 
 
 class PackedFrames:
@@ -100,10 +105,17 @@ class PackedFrames:
     def check(self) -> None:
         _raise_if_negative(_check(*self._native))
 
-    def mark_by_series(self, bits: SeriesBits, marks: Marks, base: int) -> None:
-        """Sets the mark of each row to the bit of its series. `marks` begins at the position `base`."""
-        result = _mark_by_series(*self._native, bits.address, *self._place(marks, base))
-        _raise_if_negative(result, bits.size)
+    def positions_among(self, wanted: Bits) -> Integers:
+        """Returns the positions of the rows whose series have their bits set."""
+        positions = np.empty(self.end - self.table.item(0)[0] if len(self) else 0, np.int64)
+        count = _list_by_bit(*self._native, wanted.address, wanted.size, address(positions, np.int64, 0))
+        _raise_if_negative(count, wanted.size)
+        return positions[:count]
+
+    def mark_within(self, ranges: SeriesRanges, marks: Marks, base: int) -> None:
+        """Marks just the rows whose series are in or near the ranges. `marks` begins at position `base`."""
+        cells = address(ranges.cells, np.bool_, 0), ranges.shift, ranges.size
+        _raise_if_negative(_mark_by_cell(*self._native, *cells, *self._place(marks, base)), ranges.size)
 
     def mark_absent(self, present: Marks, marks: Marks, base: int) -> None:
         table = address(present, np.bool_, 0), len(present)

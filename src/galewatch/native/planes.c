@@ -47,6 +47,13 @@ int64_t count_off(const int64_t *firsts, const int64_t *counts, int64_t run_coun
     return 0;
 }
 
+// Compilers do not find these vectors by themselves. Each target lowers them to what it has.
+#define LANES 16
+typedef uint8_t __attribute__((vector_size(LANES), aligned(1), may_alias)) bytes;
+typedef uint32_t __attribute__((vector_size(4 * LANES))) halves;
+typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) words;
+#define AS(type, vector) __builtin_convertvector(vector, type)
+
 // Writes the piece's planes at `out`, and returns their end.
 static uint8_t *split(struct piece *piece, const word *restrict rows, uint8_t *restrict out) {
     const int64_t count = piece->count;

@@ -27,28 +27,32 @@ static inline word bits_of(double number) {
     return bits;
 }
 
-// Compilers do not find these vectors by themselves. Each target lowers them to what it has.
-#define LANES 16
-typedef uint8_t __attribute__((vector_size(LANES), aligned(1), may_alias)) bytes;
-typedef uint32_t __attribute__((vector_size(4 * LANES))) halves;
-typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) words;
-#define AS(type, vector) __builtin_convertvector(vector, type)
+// Compilers use vectors for this only if they know the width.
+__attribute__((always_inline)) static inline void weave_narrow(
+    const uint8_t *restrict planes, int64_t plane_size, int width, uint64_t base, int64_t count, word *restrict rows
+) {
+    for (int64_t row = 0; row < count; row++) {
+        uint32_t above = 0;
+        for (int weight = 0; weight < width; weight++) above |= (uint32_t)planes[weight * plane_size + row] << 8 * weight;
+        rows[row] = base + above;
+    }
+}
 
 // Writes the integers of the piece's rows from `start` to `stop`.
 static inline void weave(const struct piece *piece, int64_t start, int64_t stop, word *restrict rows) {
     const uint8_t *restrict planes = piece->planes + start;
-    const int64_t count = piece->count, width = piece->width;
+    const int64_t size = piece->count, count = stop - start;
     const uint64_t base = piece->base;
-    int64_t row = 0;
-    for (; width <= 4 && row + LANES <= stop - start; row += LANES) {
-        halves above = {0};
-        for (int64_t weight = width; weight--;)
-            above = above << 8 | AS(halves, *(bytes *)&planes[weight * count + row]);
-        *(words *)&rows[row] = base + AS(words, above);
+    switch (piece->width) {
+    case 0: weave_narrow(planes, size, 0, base, count, rows); return;
+    case 1: weave_narrow(planes, size, 1, base, count, rows); return;
+    case 2: weave_narrow(planes, size, 2, base, count, rows); return;
+    case 3: weave_narrow(planes, size, 3, base, count, rows); return;
+    case 4: weave_narrow(planes, size, 4, base, count, rows); return;
     }
-    for (; row < stop - start; row++) {
+    for (int64_t row = 0; row < count; row++) {
         uint64_t above = 0;
-        for (int64_t weight = width; weight--;) above = above << 8 | planes[weight * count + row];
+        for (int64_t weight = piece->width; weight--;) above = above << 8 | planes[weight * size + row];
         rows[row] = base + above;
     }
 }

@@ -1,6 +1,7 @@
 """Follows one consumer's plans, and picks its rows out of the frames. It does no IO."""
 
 from dataclasses import replace
+from itertools import accumulate
 
 import numpy as np
 
@@ -10,46 +11,62 @@ from galewatch.evidence.frames.opened import frames_in, gathered
 from galewatch.evidence.frames.plans import FleetShape, FrameRange, RowPlan, Stretch, WantedRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native.library import Integers
-from galewatch.native.pick import PODS, BlockBits, PackedFrames, SeriesBits, follow_readers
-from galewatch.policy.catalog import lengthened
+from galewatch.native.pick import PODS, Bits, PackedFrames, packed_bits
+from galewatch.policy.schema import Subject
 
 
 class RowPicker:
     def __init__(self, wanted: WantedRows) -> None:
-        self._bits = {of: np.frombuffer(bits, np.uint8).copy() for of, bits in wanted.bits.items()}
-        self._follow_shape(wanted.shape)
+        self._follow_shape(wanted.shape, wanted.bits)
 
-    def _follow_shape(self, shape: FleetShape) -> None:
-        bits = self._bits = {
-            of: lengthened(self._bits[of], (count + 7) // 8) for of, count in shape.slots.items()
-        }
-        blocks = [BlockBits(b.start, b.stop, bits[b.of] if b.is_picked else False) for b in shape.blocks]
-        self._wanted = SeriesBits(False, blocks)
+    def _follow_shape(self, shape: FleetShape, by_slot: dict[Subject, bytes]) -> None:
+        """It keeps each bit twice. A row needs only its series' bit, and a new shape needs the slots'."""
+        self._by_slot = {of: Bits(by_slot[of], count) for of, count in shape.slots.items()}
+        self._ranges = {of: list[tuple[int, int, int]]() for of in shape.slots}
+        """Where the series of each sort of slot lie, for the blocks that are picked."""
+        firsts = list(accumulate((block.stop - block.start for block in shape.blocks), initial=1))
+        for block, first in zip(shape.blocks, firsts, strict=False):
+            if block.is_picked:
+                self._ranges[block.of].append((block.start, block.stop, first))
+        are_wanted = np.zeros(firsts[-1], np.bool_)
+        for of, ranges in self._ranges.items():
+            are_own = self._by_slot[of].unpacked()
+            for start, stop, first in ranges:
+                are_wanted[first : first + stop - start] = are_own[start:stop]
+        self._by_series = Bits(packed_bits(are_wanted), len(are_wanted))
 
     def _follow(self, stretch: Stretch, consumer: int) -> None:
         if stretch.shape:
-            self._follow_shape(stretch.shape)
+            self._follow_shape(stretch.shape, {of: bits.packed() for of, bits in self._by_slot.items()})
         for of, (slots, readers) in stretch.readers.items():
-            follow_readers(self._bits[of], slots, readers, consumer)
+            self._by_slot[of].follow_readers([(0, self._by_slot[of].size, 0)], slots, readers, consumer)
+            self._by_series.follow_readers(self._ranges[of], slots, readers, consumer)
 
     def pick(self, plan: RowPlan) -> Samples | None:
         """Returns the consumer's rows in the fleet's numbers, or None if it has none. It must be given every
         plan, once and in order."""
         runs = _runs_within(plan.range, plan.frames) if plan.range else []
-        base, end = (plan.range.start, plan.range.end) if plan.range else (0, 0)
-        marks, start = np.zeros(end - base, np.bool_), base
+        found, start = [np.zeros(0, np.int64)], 0
         for stretch in plan.stretches:
             self._follow(stretch, plan.consumer)
             for frames in runs if stretch.end > start else ():
-                frames.between(start, stretch.end).mark_by_series(self._wanted, marks, base)
+                found.append(frames.between(start, stretch.end).positions_among(self._by_series))
             start = stretch.end
-        named = list(map(Samples.unpack, plan.named))
-        marks[np.frombuffer(plan.withheld, np.int64) - base] = False
-        for piece in named:
-            marks[piece.positions - base] = True
-        if not len(positions := np.flatnonzero(marks) + base):
-            return None
-        return _rows_at(positions, runs, named)
+        positions, named = np.concatenate(found), list(map(Samples.unpack, plan.named))
+        if plan.withheld or named:
+            positions = _amended(positions, np.frombuffer(plan.withheld, np.int64), named)
+        return _rows_at(positions, runs, named) if len(positions) else None
+
+
+def _amended(positions: Integers, withheld: Integers, named: list[Samples]) -> Integers:
+    """Takes the withheld positions out, and puts those of the named rows in."""
+    if len(positions):
+        places = positions.searchsorted(withheld)
+        positions = np.delete(positions, places[positions.take(places, mode="clip") == withheld])
+    if named:
+        added = np.concatenate([piece.positions for piece in named])
+        positions = np.insert(positions, positions.searchsorted(added), added)
+    return positions
 
 
 def _runs_within(wanted: FrameRange, contents: list[bytes]) -> list[PackedFrames]:

@@ -18,10 +18,11 @@ from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.opened import OpenedRun, frames_in, gathered
 from galewatch.evidence.frames.plans import FleetShape, FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
 from galewatch.evidence.frames.provenance import LABELLED
+from galewatch.evidence.frames.resolver import are_unfreed
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.native.fold import IS_UP
 from galewatch.native.library import Integers
-from galewatch.native.pick import KINSHIPS, PODS, TARGETS, BlockBits, Marks, PackedFrames, SeriesBits
+from galewatch.native.pick import KINSHIPS, PODS, TARGETS, Marks, PackedFrames, SeriesRanges, packed_bits
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.schema import Subject
 from galewatch.policy.slices.audience import consumers_in
@@ -45,14 +46,14 @@ class RowPlanner:
     def _read_shape(self) -> None:
         cutter = self._cutter
         policy, unread = cutter.world.policy, cutter.audience.unread(cutter.world.policy)
-        self._routes, blocks, stated = cutter.routes, list[ReadBlock](), []
-        for block in cutter.world.catalog.blocks:
+        catalog, blocks, stated = cutter.world.catalog, [], [(STRAY, STRAY + 1)]
+        for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
             is_read = block.is_declared_in(policy) and block.signal not in unread
             is_stated = is_read and policy.signals[block.signal].role != "sample"
             blocks.append(ReadBlock(block.of, block.start, block.stop, is_read and not is_stated))
-            stated.append(BlockBits(block.start, block.stop, is_stated))
+            stated += [(first, first + block.size)] * is_stated
         self._shape = FleetShape(blocks, {of: len(table) for of, table in cutter.tables.items()})
-        self._needs_names = SeriesBits(True, stated)
+        self._routes, self._needs_names = cutter.routes, SeriesRanges(stated, catalog.size)
 
     # Consumers that join
 
@@ -65,7 +66,7 @@ class RowPlanner:
     def opening(self, consumer: int) -> WantedRows:
         """Returns the bits of a consumer that has just been admitted."""
         bits = {
-            of: np.packbits(table & table.dtype.type(1 << consumer) != 0, bitorder="little").tobytes()
+            of: packed_bits(table & table.dtype.type(1 << consumer) != 0)
             for of, table in self._cutter.tables.items()
         }
         return WantedRows(self._shape, bits)
@@ -117,7 +118,7 @@ class RowPlanner:
         """Returns the positions of the doubtful rows."""
         world, base = self._cutter.world, frames[0].entry.first
         marks, catalog = np.zeros(packed.end - base, np.bool_), world.catalog
-        packed.mark_by_series(self._needs_names, marks, base)
+        packed.mark_within(self._needs_names, marks, base)
         if len(
             stale := packed.select(np.array([frame.catalog_version < catalog.version for frame in frames]))
         ):
@@ -126,9 +127,13 @@ class RowPlanner:
         if packed.table["optional"].any():
             packed.mark_matching(KINSHIPS, LABELLED, LABELLED, marks, base)
             packed.mark_matching(TARGETS, IS_UP, IS_UP, marks, base)
-        for frame in frames:  # Any number of an earlier epoch may have gone to another subject.
-            if frame.catalog_version < catalog.epoch_start or frame.entry.index <= self._unlabelled_through:
+        for at, frame in enumerate(frames):
+            if frame.entry.index <= self._unlabelled_through:
                 marks[frame.entry.first - base :][: frame.entry.count] = True
+            elif frame.catalog_version < catalog.epoch_start:
+                packed.select(slice(at, at + 1)).mark_absent(
+                    are_unfreed(world, frame.catalog_version), marks, base
+                )
         return np.flatnonzero(marks) + base
 
     def _rows_at(self, positions: Integers, frames: list[Frame], packed: PackedFrames) -> Samples:

@@ -6,7 +6,7 @@ folds it uses a `Resolver`, which puts right the series that a gateway numbered 
 
 import math
 from bisect import bisect_right
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import compress
@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.releases import bounded
 from galewatch.evidence.frames.frame import Detail, Frame
+from galewatch.evidence.frames.label_table import LONG_LIST
 from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
@@ -34,6 +35,7 @@ Span = tuple[int, float]
 
 PACKED_ROWS_MIN = 5000
 """Fewer are quicker to send as plain bytes."""
+_decode_details = msgspec.msgpack.Decoder(list[Detail]).decode
 
 
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
@@ -129,6 +131,30 @@ class Samples:
     def _detail_at(self, position: int) -> Detail | None:
         frame = self.frames[bisect_right(self.spans, (position, math.inf)) - 1]
         return frame.detail(position - frame.entry.first)
+
+    def frames_of(self, rows: Integers) -> Iterator[tuple[Frame, int, int]]:
+        """Yields each frame that has some of these ascending rows, and their bounds among those."""
+        if len(rows):
+            positions = self.positions.take(rows)
+            low, high = (bisect_right(self.spans, (positions.item(at), math.inf)) for at in (0, -1))
+            bounds = positions.searchsorted([first for first, _ in self.spans[low:high]]).tolist()
+            for frame, start, stop in zip(
+                self.frames[low - 1 : high], [0, *bounds], [*bounds, len(rows)], strict=True
+            ):
+                if start < stop:
+                    yield frame, start, stop
+
+    def details_at(self, rows: Integers) -> list[Detail]:
+        """Decodes the details of these ascending rows, each of which must have one."""
+        positions, pieces = self.positions.take(rows).tolist(), [LONG_LIST, len(rows).to_bytes(4)]
+        for frame, start, stop in self.frames_of(rows):
+            (details, places), first = frame.located_details(), frame.entry.first
+            bounds = memoryview(places).cast("I")
+            pieces += [
+                details[bounds[2 * (at - first)] : bounds[2 * (at - first) + 1]]
+                for at in positions[start:stop]
+            ]
+        return _decode_details(b"".join(pieces))
 
     def labels_at(self, row: int) -> dict[str, str]:
         """Of a row that is `LABELLED`."""
