@@ -120,7 +120,7 @@ def play(options):
         feeds.publish(gate.apply(some))
         sent = msgspec.msgpack.encode(replace(feed.take(), seats={}, groups=None))
         with bill.to("feeder"):
-            zone.deal(decode(sent), Samples.read(some))
+            zone.deal(decode(sent), some)
         for name, player in players.items():
             with bill.to(name):
                 player.end_calls(now)

@@ -8,6 +8,7 @@ import pytest
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
+from galewatch.replica import api
 from galewatch.replica.reasoner import Conclusion
 from galewatch.replica.repair import exchange
 from galewatch.replica.server.peers import PeerWorkers
@@ -19,14 +20,17 @@ class Peer:
     """The link to a worker. With None, it is dead."""
 
     def __init__(self, stances):
-        self.stances = stances
+        self.stances, self.slots_asked = stances, []
 
     def start(self, *arguments):
         return asyncio.ensure_future(self.call(*arguments))
 
-    async def call(self, _method, wanted, _timeout_s):
+    async def call(self, method, wanted, _timeout_s):
         if self.stances is None:
             raise Unavailable("refused")
+        if method is api.GROUPS:
+            return self.stances.beliefs.group_numbers.astype("<u4").tobytes()
+        self.slots_asked.append(len(wanted.slots) // 8)
         return over_the_wire(exchange.offer(self.stances.beliefs, self.stances.prefix, wanted))
 
 
@@ -122,6 +126,20 @@ def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, n
     asyncio.run(peers.catch_up(ours))
     assert bool(ours.calls) == votes
     assert (ours.beliefs.surroundings.summaries.of(series_of(ours, "db"))["learnt"] > 15).all() == bool(old)
+
+
+def test_a_new_worker_asks_each_worker_of_another_zone_only_for_what_that_one_reads(shop):
+    shop.run(1)
+    ours, mates = (
+        worker(shop, "shop", "rest", has_peers=True),
+        [worker(shop, name) for name in ("shop", "rest")],
+    )
+    peers = peers_of({})
+    peers._links = {(Machine("p", "", 0, 2, False), number): Peer(mate) for number, mate in enumerate(mates)}
+    asyncio.run(peers.catch_up(ours))
+    read = [len(mate.beliefs.surroundings.sources["error_rate"].read_slots()) for mate in mates]
+    assert [link.slots_asked[-1] for link in peers._links.values()] == read
+    assert all(read) and not ours.beliefs.surroundings.is_new
 
 
 def test_a_need_that_began_to_wait_during_a_fetch_is_left_for_the_next(shop, monkeypatch):

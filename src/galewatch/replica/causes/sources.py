@@ -122,6 +122,12 @@ class Sources:
         slots = self.part.fleet_slots(self.of, self.observations.world.topology.live(self.of))
         return slots[self.own_slots(slots) >= 0]
 
+    def owners(self, slots: Integers) -> Integers:
+        """Returns the number of the group that owns each of these, all of which it must read."""
+        world, own = self.observations.world, self.part.own_slots(self.of, slots)
+        services = world.catalog.instances["service"].take(own) if self.of == "instance" else own
+        return world.topology.deciders("service")[0].take(services)
+
     def begin_learning(self, own_slots: Integers) -> None:
         if len(own_slots):
             self.unlearnt = self._unlearnt()

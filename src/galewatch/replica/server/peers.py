@@ -19,6 +19,7 @@ from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 from galewatch.native.library import Integers
 from galewatch.replica import api
+from galewatch.replica.beliefs.readers import group_flags
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.repair import exchange
 from galewatch.replica.repair.deltas import Delta, Excerpt, GraftOutcome
@@ -187,13 +188,14 @@ class PeerWorkers:
         self._new_since = min(self._new_since, time.monotonic())
         for sources in stances.beliefs.surroundings.sources.values():
             slots = sources.read_slots()
-            slots = slots[sources.are_unlearnt(slots)]
-            voices = np.ones(len(slots), np.int64)
+            slots = np.sort(slots[sources.are_unlearnt(slots)])
+            voices, owners = np.ones(len(slots), np.int64), sources.owners(slots)
             for _ in range(ZONES - 1):
-                wanted = slots[voices < ZONES]
+                wanted = slots[is_wanted := voices < ZONES]
                 if len(wanted) and await self._sample(zone := self._next_zone(), sources.signal, wanted):
-                    for taken, unlearnt in await self._graft_from(stances, zone, sources.signal, wanted):
-                        voices += np.isin(slots, taken) * np.where(np.isin(slots, unlearnt), 1, ZONES)
+                    grafts = await self._graft_from(stances, zone, sources.signal, wanted, owners[is_wanted])
+                    for taken, unlearnt in grafts:
+                        voices[slots.searchsorted(taken)] += np.where(np.isin(taken, unlearnt), 1, ZONES)
             has_waited = time.monotonic() - self._new_since > LEARNS_ALONE_S
             sources.end_learning(slots[(voices > ZONES // 2) | has_waited])
         if not stances.beliefs.surroundings.is_new:
@@ -209,7 +211,8 @@ class PeerWorkers:
                 continue
             bound = self._local_machine.cluster.divergence_max
             if exchange.distance(stances.beliefs, offers) > bound / 2 and stances.options.grafting:
-                for taken, _ in await self._graft_from(stances, zone, signal, slots):
+                slots = sources.read_slots()  # Some may have gone meanwhile.
+                for taken, _ in await self._graft_from(stances, zone, signal, slots, sources.owners(slots)):
                     self.outcomes[GraftOutcome.GRAFTED] += len(taken) > 0
             distances.append(math.ceil(exchange.distance(stances.beliefs, offers)))
         self._summaries_distance = max(distances, default=self._summaries_distance)
@@ -223,24 +226,30 @@ class PeerWorkers:
 
     async def _sample(self, zone: int, signal: str, slots: Integers) -> list[exchange.Offer]:
         sample = self._random.choice(slots, min(len(slots), exchange.COMPARED), replace=False)
-        return await self._offers(zone, signal, sample, ANSWER_S)
+        wanted = exchange.SummariesWanted(signal, sample.astype("<i8").tobytes())
+        offers = await asyncio.gather(*(_ask_for(link, wanted, ANSWER_S) for link in self._in_zone(zone)))
+        return [offer for offer in offers if offer and offer.slots]
 
     async def _graft_from(
-        self, stances: Stances, zone: int, signal: str, slots: Integers
+        self, stances: Stances, zone: int, signal: str, slots: Integers, owners: Integers
     ) -> list[tuple[Integers, Integers]]:
-        """For each offer: the slots that were taken, and those that were new to its worker too."""
+        """Asks each of a zone's workers only for the slots that its groups own. Returns for each offer the
+        slots that were taken, and those that were new to its worker too."""
         found = []
-        for start in range(0, len(slots), exchange.WANTED_MAX):
-            for offer in await self._offers(zone, signal, slots[start : start + exchange.WANTED_MAX], BULK_S):
-                found.append((exchange.graft(stances.beliefs, offer), np.frombuffer(offer.unlearnt, "<i8")))
-        return found
 
-    async def _offers(
-        self, zone: int, signal: str, slots: Integers, timeout_s: float
-    ) -> list[exchange.Offer]:
-        wanted = exchange.SummariesWanted(signal, slots.astype("<i8").tobytes())
-        offers = await asyncio.gather(*(_ask_for(link, wanted, timeout_s) for link in self._in_zone(zone)))
-        return [offer for offer in offers if offer and offer.slots]
+        async def graft_from(link: Link) -> None:
+            groups, world = await self._groups_of(zone, link), stances.beliefs.world
+            owned = slots if groups is None else slots[group_flags(world, groups).take(owners, mode="wrap")]
+            for start in range(0, len(owned), exchange.WANTED_MAX):
+                asked = owned[start : start + exchange.WANTED_MAX].astype("<i8").tobytes()
+                offer = await _ask_for(link, exchange.SummariesWanted(signal, asked), BULK_S)
+                if offer and offer.slots:
+                    found.append(
+                        (exchange.graft(stances.beliefs, offer), np.frombuffer(offer.unlearnt, "<i8"))
+                    )
+
+        await asyncio.gather(*map(graft_from, self._in_zone(zone)))
+        return found
 
     def _in_zone(self, zone: int) -> list[Link]:
         return [link for (machine, _), link in self._links.items() if machine.zone == zone]
@@ -254,16 +263,16 @@ class PeerWorkers:
             if machine.zone != self._local_machine.machine.zone
         ]
 
-    async def _groups_of(self, link: Link) -> Integers | None:
+    async def _groups_of(self, zone: int, link: Link) -> Integers | None:
         """None for a zone's only worker, which has them all."""
-        if len(self._in_zone(link.machine.zone)) == 1:
+        if len(self._in_zone(zone)) == 1:
             return None
         with contextlib.suppress(Unavailable):
             return np.frombuffer(await link.call(api.GROUPS, None, ANSWER_S), "<u4").astype(np.int64)
         return np.zeros(0, np.int64)
 
     async def _round(self, stances: Stances, links: list[Link]) -> Round:
-        groups = await asyncio.gather(*map(self._groups_of, links))
+        groups = await asyncio.gather(*(self._groups_of(link.machine.zone, link) for link in links))
         views = self._fingerprints_of(stances).views(stances.prefix, groups)
 
         async def ask(link: Link, view: BeliefView) -> Comparison | None:
