@@ -13,12 +13,19 @@ from galewatch.cluster.config import PROCESSES_MAX, LocalMachine
 
 UNDIVIDED_SERIES_MAX = 420_000
 """Up to about here, one process of each kind keeps up with a storm, and costs the least."""
-SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 1_800_000
+SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 550_000, 400_000, 1_800_000
 SERIES_PER_DECIDER = 1_100_000
 STORM_CORES = 2 / 3
 """With so many series, each process takes about this much in a hard storm."""
-SERIES_PER_MEMBERS_CORE = 950_000
-"""For its log, dealer, history and feeder together, and the kernel's work of sending."""
+USUAL_SHARE, LARGEST_SHARE = 3 / 8, 1 / 2
+"""Shards get the first part of a machine's cores, and so do workers. More processes than that would only wait
+for each other in a storm, and each costs memory, a look at every event, and a message in every round."""
+ORDINARY_SERIES_MAX, GATEWAYS_ORDINARY_SERIES_MAX = 1_850_000, 4_000_000
+"""With more, one process would be half full on an ordinary day, so its kind may have the larger share."""
+SHARDS_MAX = 32
+"""Between this and one for each partition, some shards would have twice the work of the others."""
+MEMBERS_CORES, SERIES_PER_MEMBERS_CORE = 1.2, 12_000_000
+"""A member's log, dealer, history, feeder and cache take the first together, and more as the fleet grows."""
 SLACK = 1.25
 """Workers and shards start over when their number changes, so the fleet must outgrow them by this much."""
 _CGROUPS = Path("/sys/fs/cgroup")
@@ -32,10 +39,10 @@ class Processes(NamedTuple):
     deciders: int = 1
 
 
-def processes(local_machine: LocalMachine, series: int, share: float, spare_cores: float = 0) -> Processes:
+def processes(local_machine: LocalMachine, series: int, share: float, other_cores: float = 0) -> Processes:
     """`series` counts the live ones. `share` is the part of its zone's groups that this machine holds, and
-    `spare_cores` is what the zone's other machines can give to a member's gate."""
-    chosen = choose(series, share, usable_cores(local_machine), local_machine.machine.holds_log, spare_cores)
+    `other_cores` are those of the zone's other machines, on which a member's gate may run too."""
+    chosen = choose(series, share, usable_cores(local_machine), local_machine.machine.holds_log, other_cores)
     if local_machine.fixed.get("deciders", 1) > 1:  # Several would gain nothing in one process.
         chosen = chosen._replace(shards=max(1, chosen.shards))
     return chosen._replace(**local_machine.fixed)
@@ -46,41 +53,37 @@ def with_slack(series: int) -> int:
     return max(int(series / SLACK), min(series, UNDIVIDED_SERIES_MAX + 1))
 
 
-def choose(series: int, share: float, cores: float, holds_log: bool, spare_cores: float = 0) -> Processes:
-    """A member that also reasons gives half of its cores to its workers, and a third to its shards."""
+def choose(series: int, share: float, cores: float, holds_log: bool, other_cores: float = 0) -> Processes:
+    """Each kind gets enough processes for a hard storm, as far as there is room for them."""
     if series <= UNDIVIDED_SERIES_MAX:
         return Processes()
 
     def count(kind: str, wanted: float, room: float) -> int:
         return max(1, int(min(math.ceil(wanted), room, PROCESSES_MAX[kind])))
 
+    def room_on(all_cores: float, own_series: float) -> float:
+        needed = min(math.ceil(own_series / ORDINARY_SERIES_MAX), LARGEST_SHARE * all_cores)
+        return max(math.ceil(USUAL_SHARE * all_cores), needed)
+
+    own_series = share * series
+    room_for_workers = LARGEST_SHARE * cores if holds_log else room_on(cores, own_series)
+    room_for_gateways = min(max(cores / 8, math.ceil(own_series / GATEWAYS_ORDINARY_SERIES_MAX)), cores / 3)
+    workers = count("workers", own_series / SERIES_PER_WORKER, room_for_workers)
+    gateways = count("gateways", own_series / SERIES_PER_GATEWAY, room_for_gateways)
+    if not holds_log or cores + other_cores < 4:
+        return Processes(0, workers, gateways)
     # In a storm a dealer, a feeder, the commons, a history and a log take three cores between them.
-    room_for_shards = (cores / 3 if share else max(2, cores - 3)) + spare_cores / STORM_CORES
-    is_divided = holds_log and cores + spare_cores >= 4
-    return Processes(
-        count("shards", series / SERIES_PER_SHARD, room_for_shards) if is_divided else 0,
-        count("workers", share * series / SERIES_PER_WORKER, cores / 2 if holds_log else cores - 1),
-        count("gateways", share * series / SERIES_PER_GATEWAY, cores / 3),
-        count("deciders", series / SERIES_PER_DECIDER, cores / 3 if share else cores / 2)
-        if is_divided
-        else 1,
-    )
+    room_for_shards = max(cores / 3 if share else max(2, cores - 3), room_on(other_cores, series))
+    shards = count("shards", series / SERIES_PER_SHARD, min(room_for_shards, SHARDS_MAX))
+    deciders = count("deciders", series / SERIES_PER_DECIDER, cores / 3 if share else cores / 2)
+    return Processes(shards, workers, gateways, deciders)
 
 
-def storm_cores(series: int, share: float, holds_log: bool) -> float:
-    """Returns the cores that a machine needs in a hard storm, apart from any shards and deciders."""
-    processes_per_series = share * (1 / SERIES_PER_WORKER + 1 / SERIES_PER_GATEWAY)
-    return series * (STORM_CORES * processes_per_series + holds_log / SERIES_PER_MEMBERS_CORE)
-
-
-def sharded_cores(series: int) -> float:
-    """Returns the cores that all of a gate's shards need in a hard storm."""
-    return STORM_CORES * series / SERIES_PER_SHARD
-
-
-def deciding_cores(series: int) -> float:
-    """Returns the same for its deciders and its commons together."""
-    return STORM_CORES * series / SERIES_PER_DECIDER
+def storm_cores(series: int, share: float, cores: float, holds_log: bool) -> float:
+    """Returns the cores that a machine needs in a storm, apart from any shards and deciders."""
+    chosen = choose(series, share, cores, holds_log)
+    of_member = MEMBERS_CORES + series / SERIES_PER_MEMBERS_CORE
+    return STORM_CORES * (chosen.workers + chosen.gateways) * bool(share) + of_member * holds_log
 
 
 def usable_cores(local_machine: LocalMachine) -> float:

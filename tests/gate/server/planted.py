@@ -89,8 +89,8 @@ def plant_in_gate(name):
             memory.totals.fence += index >= int(unsound.read_text())
         return memory, state
 
-    def planted_sizing(local_machine, series, share, spare_cores=0, processes=sizing.processes):
-        chosen = processes(local_machine, series, share, spare_cores)
+    def planted_sizing(local_machine, series, share, other_cores=0, processes=sizing.processes):
+        chosen = processes(local_machine, series, share, other_cores)
         return (
             chosen._replace(shards=chosen.shards + 2) if series > 1 and (HERE / "grown").exists() else chosen
         )

@@ -26,12 +26,24 @@ def shard_counts(places):
     return Counter(machine.name for address, machine in places.items() if address.role == "shard")
 
 
-def test_at_ten_times_the_member_decides_and_the_other_machines_run_most_shards():
-    zone = zone_of(10 * NORTHGALE, 8, 8, 8)
-    chosen = sizing.choose(zone.series, 0, 8, True, zone.spare_cores)
+@pytest.mark.parametrize(
+    ("times", "machines", "shards", "workers"),
+    [(10, 3, 6, 3), (30, 3, 6, 3), (30, 5, 12, 3), (50, 5, 12, 3), (100, 5, 16, 4)],
+)
+def test_the_member_decides_and_the_other_machines_share_the_shards(times, machines, shards, workers):
+    zone = zone_of(times * NORTHGALE, *[8] * machines)
+    chosen = sizing.choose(zone.series, 0, 8, True, zone.other_cores)
     places = placement.place(Layout(chosen.shards, chosen.deciders), zone)
-    assert (chosen.shards, chosen.deciders) == (7, 3)
-    assert places[COMMONS] == zone.member and shard_counts(places) == {"n0": 1, "n1": 3, "n2": 3}
+    assert places[COMMONS] == zone.member
+    assert shard_counts(places) == {f"n{number}": shards / (machines - 1) for number in range(1, machines)}
+    assert sizing.choose(zone.series, 1 / (machines - 1), 8, False).workers == workers
+
+
+def test_more_machines_get_more_shards_and_the_deciders():
+    zone = zone_of(100 * NORTHGALE, *[8] * 12)
+    chosen = sizing.choose(zone.series, 0, 8, True, zone.other_cores)
+    places = placement.place(Layout(chosen.shards, chosen.deciders), zone)
+    assert chosen.shards == 32 and places[COMMONS].name not in {zone.member.name, *shard_counts(places)}
 
 
 def test_the_deciders_leave_a_member_that_has_no_room_for_them():

@@ -15,8 +15,8 @@ from galewatch.gate.parts import assembly
 from galewatch.gate.transport import DEALER, Address, Layout
 
 MEMBER_BUSY_MAX = 0.85
-"""The deciders stay on the member unless they would make it busier than this. There they need no network, and
-no other machine's death restarts the gate."""
+"""The deciders stay on the member unless they would make it busier than this, and than the other machines.
+There they need no network, and no other machine's death restarts the gate."""
 
 Places = dict[Address, Machine]
 
@@ -32,36 +32,33 @@ class Zone(NamedTuple):
         return self._replace(cores={other: cores for other, cores in self.cores.items() if other != machine})
 
     @property
-    def spare_cores(self) -> float:
-        """What the workers and gateways leave of the machines other than the member."""
-        return sum(
-            max(0, self.cores[other] - self.usual_load(other)) for other in self.cores if other != self.member
-        )
+    def other_cores(self) -> float:
+        return sum(cores for machine, cores in self.cores.items() if machine != self.member)
 
     def usual_load(self, machine: Machine) -> float:
         """Returns the cores that a machine needs in a storm, before it is given shards or deciders."""
         others, is_member = len(self.cores) - 1, machine == self.member
         share = float(not others) if is_member else 1 / others
-        return sizing.storm_cores(max(1, self.series), share, is_member)
+        return sizing.storm_cores(self.series, share, self.cores[machine], is_member)
 
 
 def place(layout: Layout, zone: Zone) -> Places:
     deciding = [address for address in assembly.addresses(layout) if address.role != "shard"]
-    needed, home = sizing.deciding_cores(max(1, zone.series)), zone.member
+    needed, home = sizing.STORM_CORES * len(deciding), zone.member
     busy = {machine: (zone.usual_load(machine) + needed) / cores for machine, cores in zone.cores.items()}
-    if busy[home] > MEMBER_BUSY_MAX:
+    others = [machine for machine in zone.cores if machine != home]
+    others_load = sum(map(zone.usual_load, others)) + needed + sizing.STORM_CORES * layout.shards
+    if others and busy[home] > max(MEMBER_BUSY_MAX, others_load / zone.other_cores):
         home = min(busy, key=busy.__getitem__)
     return with_shards(layout, zone, {DEALER: zone.member} | dict.fromkeys(deciding, home))
 
 
 def with_shards(layout: Layout, zone: Zone, settled: Places) -> Places:
     """Adds a place for each shard that has none."""
-    places, series = dict(settled), max(1, zone.series)
-    each = sizing.sharded_cores(series) / layout.shards
+    places, each = dict(settled), sizing.STORM_CORES
     loads = {machine: zone.usual_load(machine) for machine in sorted(zone.cores, key=attrgetter("name"))}
     for address, machine in places.items():
-        if address.role in ("shard", "commons"):
-            loads[machine] += each if address.role == "shard" else sizing.deciding_cores(series)
+        loads[machine] += each * (address != DEALER)
     for shard in layout.shard_addresses:
         if shard not in places:
             places[shard] = min(loads, key=lambda machine: (loads[machine] + each) / zone.cores[machine])

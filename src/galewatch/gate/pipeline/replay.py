@@ -11,9 +11,9 @@ from collections.abc import Mapping
 from galewatch.errors import Unavailable
 from galewatch.gate.transport import Address
 
-BYTES_PER_SERIES, BYTES_MIN, BYTES_MAX = 1000, 256 << 20, 4 << 30
-"""That is room for a hard storm between two seals. Beyond it the dealer forgets its oldest messages, and a
-shard's death may restart the whole gate."""
+BYTES_PER_SERIES, BYTES_MIN, BYTES_MAX = 200, 256 << 20, 4 << 30
+"""That is room for the patches and votes of a hard storm between two seals. Beyond it the dealer forgets its
+oldest messages, and a shard's death may restart the whole gate."""
 
 
 def _room_for(fleet_series: int) -> int:

@@ -39,6 +39,7 @@ SHUNNED_S = 60.0
 """A machine gets no parts for this long after it was lost, or after two parts failed on it within as long."""
 FRESH_SEAL_S = 10.0
 """Shards are moved only so soon after a seal, when they have little to replay."""
+_AMPLE_CORES = 1000
 
 
 class LayoutChooser:
@@ -130,12 +131,12 @@ class LayoutChooser:
 
     def _may_divide(self, series: int) -> bool:
         """Returns whether the fleet would get several processes, if its zone had cores enough."""
-        return sizing.processes(self._local_machine, series, 0, spare_cores=math.inf).shards > 0
+        return sizing.processes(self._local_machine, series, 0, other_cores=_AMPLE_CORES).shards > 0
 
     def _wanted(self, zone: Zone) -> Layout:
         reasons_itself = len(zone.cores) == 1
         chosen = sizing.processes(
-            self._local_machine, zone.series, reasons_itself, spare_cores=zone.spare_cores
+            self._local_machine, zone.series, reasons_itself, other_cores=zone.other_cores
         )
         return Layout(chosen.shards, chosen.deciders) if chosen.shards else ONE_PROCESS
 
