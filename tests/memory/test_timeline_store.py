@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import timeline_store
+from galewatch.evidence.deploys import histories, packed_store
 from galewatch.evidence.deploys.releases import DeployNotice, Proof, Verdict, VersionFailure, Wait
 from galewatch.gate.gate import Gate
 from tests.memory.ageing import Ageing
@@ -21,7 +21,7 @@ def timeline(draw):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_it_reads_as_a_dictionary_does_and_a_copy_stays_as_it_was(seed):
-    draw, plain, ours = random.Random(seed), {}, timeline_store.TimelineStore()
+    draw, plain, ours = random.Random(seed), {}, histories.timeline_store()
     for time in range(500):
         series, before, copy = draw.randrange(50), dict(plain), ours.copy()
         assert (ours.get(series), series in ours) == (plain.get(series), series in plain)
@@ -38,6 +38,6 @@ def test_a_snapshot_is_the_same_whenever_timelines_are_compressed(monkeypatch):
     fleet = Ageing(5)
     fleet.live(3)
     for open_s in 0.0, float("inf"):
-        monkeypatch.setattr(timeline_store, "OPEN_S", open_s)
+        monkeypatch.setattr(packed_store, "OPEN_S", open_s)
         (gate := Gate()).apply(fleet.entries)
         assert gate.checkpoint() == fleet.gate.checkpoint()

@@ -9,6 +9,7 @@ Invariants:
 """
 
 import contextlib
+import math
 import weakref
 from bisect import bisect_left
 from collections import deque
@@ -155,7 +156,7 @@ class Observations(Readings):
         if changed:
             self._changes.note_all(changed, position)
         self.deploys.review(self.time, position)
-        self.histories.by_series.tidy(self.time)
+        self.histories.tidy(self.time)
 
     def _is_in_touch(self, series: int, since: float) -> bool:
         return self._surveyor.signs.is_in_touch(self.tables, series, since, self.time)
@@ -433,7 +434,6 @@ class Observations(Readings):
             facts=self.facts.copy(),
             labels=self._changes.labels.copy(),
             clusters=self.clusters.marks.copy(),
-            ledgers=histories.ledgers.copy(),
             time=self.time,
             answers=self.answers,
             awaited=self._waiting.save(),
@@ -444,7 +444,8 @@ class Observations(Readings):
             dropped=self._waiting.save_dropped(),
             absent=list(self._absent),
         )
-        return Capture(self.tables, self.changed.copy(), rest, histories.by_series.copy(), self.numbers, only)
+        stores = histories.by_series.copy(), histories.ledgers.copy()
+        return Capture(self.tables, self.changed.copy(), rest, *stores, self.numbers, only)
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
         """As one part."""
@@ -466,7 +467,7 @@ class Observations(Readings):
             for series, history in self._owned(saved.notices):
                 self.histories.by_series.put_away(series, history)
             for series, ledger in self._owned(saved.ledgers):
-                self.histories.put(series, ledger)
+                self.histories.put_away(series, ledger, math.inf)
             changed, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
             self.changed[self.numbers.own_numbers(changed.astype(np.int64))] = positions
             self.changed[STRAY] = 0

@@ -646,7 +646,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
     t->has_had_alerts |= is_alert(s.variant);
     if (mark == MARK_ENDED) {
         if (!row || s.ts < newest_ts || row->flags & ENDED || is_alert(s.variant)) return END;
-        row->flags |= ENDED, row->ended = s.ts;
+        row->flags |= ENDED, row->ended = s.ts, unsettle(t, slot);
         settle(t, row, s.position);
         return CHANGED;
     }

@@ -181,74 +181,6 @@ int64_t read_variants(const struct table *t, uint8_t *out, int64_t room, int64_t
     return w.size;
 }
 
-enum { ROWS_AT_ONCE = 128, SLOTS_AT_ONCE = 16 };
-
-// The first slot from this one on that has a row or a record, or else `end`. A shard has a slot for each of the
-// fleet's hosts, and rows only for its own, so empty slots are passed over many at a time.
-static inline int64_t next_occupied(const struct table *t, int64_t slot, int64_t end) {
-    while (slot < end && !(t->first[slot] | t->record_of[slot])) {
-        for (slot++; slot % SLOTS_AT_ONCE == 0 && slot + SLOTS_AT_ONCE <= end; slot += SLOTS_AT_ONCE) {
-            uint32_t any = 0;
-            for (int at = 0; at < SLOTS_AT_ONCE; at++) any |= t->first[slot + at] | t->record_of[slot + at];
-            if (any) break;
-        }
-    }
-    return slot;
-}
-
-int64_t list_occupied(const struct table *t, int64_t *out) {
-    int64_t count = 0;
-    for (int64_t slot = 0; (slot = next_occupied(t, slot, t->slots)) < t->slots; slot++) out[count++] = slot;
-    return count;
-}
-
-// The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
-// A row counts only if it has reported for `lasted_s` without a pause.
-int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double lasted_s, double *out) {
-    for (int64_t at = 0; at < count; at++) {
-        // Rows that are asked for together wait for memory together.
-        for (int64_t one = at; at % ROWS_AT_ONCE == 0 && one < at + ROWS_AT_ONCE && one < count; one++) {
-            __builtin_prefetch(&t->record_of[slots[one]]);
-            prefetch_row(t, slots[one], lasted_s ? offsetof(struct row, since) : offsetof(struct row, born));
-        }
-        out[at] = series_of(t, slots[at])->sampled && !lasted_s ? series_of(t, slots[at])->sampled : -INFINITY;
-        const struct calm_row *calm = lasted_s ? NULL : calm_row_of(t, slots[at]);
-        if (calm) out[at] = larger(out[at], calm->heard);
-        else FOR_ROWS(row, t, slots[at])
-            if (ORIGIN(row->variant) != ALERT && (!lasted_s || row->heard >= row->resumed + lasted_s))
-                out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
-    }
-    return count;
-}
-
-enum { NEVER_HEARD, ONCE_HEARD, STILL_HEARD };
-
-// Raises each owner's mark by what `read_sampled` says of its series, until one is recent enough at `time`.
-// `owners` goes by slot, and is negative for none. If it is null, each slot is its own owner.
-int64_t hear_owners(
-    const struct table *t, const int64_t *owners, int64_t count, double ended_ts, double within_s, double time,
-    uint8_t *marks, int64_t owner_count
-) {
-    int64_t slots[ROWS_AT_ONCE];
-    double sampled[ROWS_AT_ONCE];
-    count = count < t->slots ? count : t->slots;
-    for (int64_t slot = 0; slot < count;) {
-        int64_t wanted = 0;
-        for (; (slot = next_occupied(t, slot, count)) < count && wanted < ROWS_AT_ONCE; slot++) {
-            const int64_t owner = owners ? owners[slot] : slot;
-            // Owners that have been heard come at random, so no branch asks that.
-            if (0 <= owner && owner < owner_count) slots[wanted] = slot, wanted += marks[owner] != STILL_HEARD;
-        }
-        read_sampled(t, slots, wanted, ended_ts, 0, sampled);
-        for (int64_t at = 0; at < wanted; at++) {
-            uint8_t *mark = marks + (owners ? owners[slots[at]] : slots[at]);
-            if (sampled[at] + within_s >= time) *mark = STILL_HEARD;
-            else if (sampled[at] > -INFINITY && *mark == NEVER_HEARD) *mark = ONCE_HEARD;
-        }
-    }
-    return 0;
-}
-
 // For each series: whether a row that owes has fallen silent, and no other has taken its place. So has an alert
 // that resolved in an outage of its exporter, which has lasted as long.
 int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
@@ -338,6 +270,19 @@ int64_t read_machines(const struct table *t, const char *rows, int64_t count, st
 
 // Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.
 
+// Works out afresh when some slots are due, if that is before `soon`, but not yet. So a block of healthy series is
+// visited once in a while, and not for each of them.
+static void put_off_dues(struct table *t, int64_t start, int64_t end, double was, double soon) {
+    for (int64_t slot = start; slot < end; slot++)
+        if (t->due[slot] < soon) prefetch_row(t, slot, offsetof(struct row, born));
+    for (int64_t slot = start; slot < end; slot++) {
+        if (t->due[slot] >= soon) continue;
+        const struct calm_row *calm = series_of(t, slot)->overflowed ? NULL : calm_row_of(t, slot);
+        if (calm) t->due[slot] = calm->heard + t->rule.unknown_after_s;
+        else if (t->due[slot] >= t->time && !t->owing[slot] && next_change(t, slot, was) >= t->time) set_due(t, slot);
+    }
+}
+
 // Moves the table's time on, when the log is at `position`.
 static int64_t expire(struct table *t, double time, int64_t position, int64_t *out) {
     const double was = t->time;
@@ -347,17 +292,16 @@ static int64_t expire(struct table *t, double time, int64_t position, int64_t *o
     for (int64_t start = 0; start < t->slots; start += SLOTS_PER_BLOCK) {
         double *block_due = &t->blocks_due[start / SLOTS_PER_BLOCK];
         if (*block_due >= time) continue;
+        const int64_t end = start + SLOTS_PER_BLOCK < t->slots ? start + SLOTS_PER_BLOCK : t->slots;
+        put_off_dues(t, start, end, was, time + t->rule.unknown_after_s / 2);
         *block_due = INFINITY;
-        for (int64_t slot = start; slot < start + SLOTS_PER_BLOCK && slot < t->slots; slot++) {
-            const struct calm_row *calm = t->due[slot] < time && !series_of(t, slot)->overflowed ? calm_row_of(t, slot) : NULL;
-            if (calm) t->due[slot] = calm->heard + t->rule.unknown_after_s;
+        for (int64_t slot = start; slot < end; slot++) {
             if (t->due[slot] < time) {
-                expand(t, slot);
                 const bool has_lapsed = next_change(t, slot, was) < time;
-                before_write(t, slot);
+                before_write(t, slot), expand(t, slot);
                 FOR_ROWS(row, t, slot)
                     if (is_behind(row, was) && !is_behind(row, time)) row->since = position;
-                if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot, stir(t, slot);
+                if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot, stir(t, slot), unsettle(t, slot);
                 set_due(t, slot);
             }
             *block_due = smaller(*block_due, t->due[slot]);
@@ -377,7 +321,7 @@ int64_t expire_tables(struct table *const *tables, int64_t count, double time, i
 // True if a state changed, or the run that a firing one rests on may have.
 static bool settle_series(struct table *t, int64_t slot, int64_t position) {
     bool has_changed = false;
-    expand(t, slot);
+    expand(t, slot), unsettle(t, slot);
     FOR_ROWS(row, t, slot) has_changed |= settle(t, row, position);
     set_due(t, slot);
     return has_changed || t->firing[slot];
@@ -407,7 +351,7 @@ int64_t end_unanswered(
             row->flags |= ENDED, row->ended = smaller(ts, time), has_changed = true;
             settle(t, row, position);
         }
-        if (has_changed) out[changed++] = slot;
+        if (has_changed) out[changed++] = slot, unsettle(t, slot);
     }
     return changed;
 }
@@ -468,7 +412,7 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         if (t->overrides) *choice_of(t, row) = t->choices[slot];
         t->has_had_alerts |= ORIGIN(row->variant) == ALERT;
         t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);
-        t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0;
+        t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0, unsettle(t, slot);
     }
     if (row) shrink(t, slot);
     return true;
@@ -484,7 +428,7 @@ int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
         stir(t, slots[at]);
         if (!t->first[slots[at]] && !t->record_of[slots[at]]) continue;  // A page that is never written takes no memory.
-        before_write(t, slots[at]);
+        before_write(t, slots[at]), unsettle(t, slots[at]);
         if (calm_row_of(t, slots[at])) drop_calm_row(t, slots[at]);
         while (t->first[slots[at]]) drop_row(t, &t->first[slots[at]]);
         const uint32_t record = t->record_of[slots[at]];

@@ -120,6 +120,7 @@ struct table {
     uint16_t *firing, *owing;  // How many of its rows have FIRES, and how many OWES.
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
+    uint8_t *unsettled;  // By block too. See `unsettle`.
     const uint8_t *choices;  // Which of `overrides` a new row gets. Both are null if the condition has none.
     const struct rule *overrides;  // By choice, with `rule` first. They differ only in `fires` and in `clears`.
     double time;  // Of the last `expire`.
@@ -215,7 +216,11 @@ static inline const struct series *record_unless_blank(const struct table *t, in
     return t->record_of[slot] && !are_same(series_of(t, slot), t->records, sizeof *t->records) ? series_of(t, slot) : NULL;
 }
 
+// Tells hearing.c that a series may have gained its first sample, or that its newest may count for less.
+static inline void unsettle(struct table *t, int64_t slot) { t->unsettled[slot / SLOTS_PER_BLOCK] = true; }
+
 static inline struct series *series_to_write(struct table *t, int64_t slot) {
+    unsettle(t, slot);
     if (!t->record_of[slot]) {
         t->record_of[slot] = t->records_free ? t->records_free : t->records_used++;
         t->records_free = series_of(t, slot)->recovered, t->records[t->record_of[slot]].recovered = 0;
@@ -584,7 +589,7 @@ static inline void free_row(struct table *t, uint32_t number) {
 static inline struct row *add_row(struct table *t, int64_t slot) {
     const uint32_t number = take_row_number(t);
     struct row *added = row_at(t, number);
-    t->further += t->first[slot] != 0;
+    t->further += t->first[slot] != 0, unsettle(t, slot);
     uint32_t *link = &t->first[slot];
     while (*link) link = &row_at(t, *link)->next;
     memset(added, 0, t->stride);

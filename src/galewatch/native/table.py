@@ -120,7 +120,7 @@ class _NativeTable(ctypes.Structure):
         *((name, c_void_p) for name in ("rest_plan", "copy")),
         ("slots", c_int64),
         *((name, c_void_p) for name in ("first", "record_of", "firing", "owing", "due", "blocks_due")),
-        *((name, c_void_p) for name in ("choices", "overrides")),
+        *((name, c_void_p) for name in ("unsettled", "choices", "overrides")),
         *((name, c_double) for name in ("time", "quiet_since")),
         *((name, c_void_p) for name in ("changed", "stirred", "is_stirred")),
         ("stirred_count", c_int64),
@@ -179,7 +179,7 @@ _take_silence = _of_table("take_silence", c_void_p, c_double, c_int64, c_void_p)
 _read_health = _of_slots("read_health", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
-_hear_owners = _of_slots("hear_owners", c_double, c_double, c_double, c_void_p, c_int64)
+_read_hearing = _of_slots("read_hearing", c_double, c_double, c_void_p)
 _list_occupied = _of_table("list_occupied", c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
 _read_behind = _of_slots("read_behind", c_double, c_double, c_void_p)
@@ -353,6 +353,8 @@ class ConditionTable:
             self._hold_calm_rows(2 * slots + _FEW)
         self._due = np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
+        self.unsettled = np.ones(len(self._blocks_due), np.uint8)
+        native.unsettled = self.unsettled.ctypes.data
         self.changed: Integers = reserved(slots, np.dtype(np.int64))
         """Where kernels write the slots that they have changed."""
         self._changed_at = native.changed = self.changed.ctypes.data
@@ -452,13 +454,9 @@ class ConditionTable:
     def sampled(self, slots: Integers, ended_ts: float = math.inf, lasted_s: float = 0.0) -> Floats:
         return self._column(_read_sampled, slots, np.float64, ended_ts, lasted_s)
 
-    def hear_owners(
-        self, owners: Integers | None, marks: NDArray[np.uint8], ended_ts: float, within_s: float, time: float
-    ) -> None:
-        """Raises each owner's mark towards `STILL_HEARD`, by the `sampled` of its slots. With no `owners`,
-        each slot is its own."""
-        given = (None, len(marks)) if owners is None else (address(owners, np.int64, 0), len(owners))
-        _hear_owners(self.address, *given, ended_ts, within_s, time, address(marks, np.uint8, 0), len(marks))
+    def hearing(self, slots: Integers, time: float) -> NDArray[np.uint8]:
+        """Marks each series as `NEVER_HEARD`, `ONCE_HEARD` or `STILL_HEARD`, by what `sampled` says of it."""
+        return self._column(_read_hearing, slots, np.uint8, math.inf, time)
 
     def occupied(self) -> Integers:
         """Returns the slots that have a row or a record."""

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.conditions import FIRING, reading_of
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.native.library import Integers
-from galewatch.native.table import ONCE_HEARD, STILL_HEARD
+from galewatch.native.table import NEVER_HEARD, ONCE_HEARD, STILL_HEARD
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.sites.names import UNNAMED, entry_at
 
@@ -25,13 +25,7 @@ LONG_AGO = 1.0
 def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """By slot: whether some series of the host or of its instances is reporting, and whether some once did
     and all have ended. Alerts do not count."""
-    world, unknown_after_s = tables.world, tables.world.policy.unknown_after_s
-    marks = np.zeros(len(world.catalog.hosts), np.uint8)
-    # One live series is enough for a host, and its own are far fewer than its instances'.
-    for of, hosts in ("host", None), ("instance", np.asarray(world.catalog.instances["host"], np.int64)):
-        for signal in tables.by_signal:
-            if world.policy.signals[signal].of == of and not (table := tables.any_of(signal)).is_unused:
-                table.hear_owners(hosts, marks, LONG_AGO, unknown_after_s, time)
+    marks = tables.hear_hosts(LONG_AGO, time)
     return marks == STILL_HEARD, marks == ONCE_HEARD
 
 
@@ -59,9 +53,8 @@ def silent_slots(tables: Tables, time: float) -> Iterator[tuple[str, Integers, I
     policy = tables.world.policy
     for signal in dict.fromkeys(condition.signal for condition in policy.conditions.values()):
         table = tables.any_of(signal)
-        newest = table.sampled(slots := table.occupied())
-        is_heard = newest > -math.inf
-        yield signal, slots[is_heard & (newest + policy.unknown_after_s < time)], slots[is_heard]
+        marks = table.hearing(slots := table.occupied(), time)
+        yield signal, slots[marks == ONCE_HEARD], slots if marks.all() else slots[marks != NEVER_HEARD]
 
 
 def lost_firing(tables: Tables, time: float) -> list[int]:

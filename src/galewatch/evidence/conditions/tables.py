@@ -4,6 +4,7 @@ A rate or a pattern also has a *meter*, a table that works out the values which 
 `heirs.py` gives some conditions a second table.
 """
 
+import math
 from collections.abc import Iterator
 from functools import cache, reduce
 from operator import add
@@ -19,6 +20,7 @@ from galewatch.evidence.conditions.heirs import condition_of, conditions_without
 from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
+from galewatch.native.hearing import HostHearing
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
@@ -206,6 +208,8 @@ class Tables:
         """Call it again whenever the catalog has grown."""
         world = self.world
         self.routes, self._numbers = Routes(world.catalog.size), dict[str, int]()
+        self._hearing: HostHearing | None = None
+        self._heard_at = -math.inf
         self._series_by_table: dict[ConditionTable, Integers] = {}
         self._targets, self.slots = self.routes.by_series["table"], self.routes.by_series["slot"]
         self._target_view = self._targets.data
@@ -298,6 +302,17 @@ class Tables:
         """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""
         changed = self.routes.expire(time, position)
         return (series for table, slots in changed for series in self._series_by_table[table][slots].tolist())
+
+    def hear_hosts(self, ended_ts: float, time: float) -> NDArray[np.uint8]:
+        """As `HostHearing.marks`, for all series of hosts and of their instances."""
+        catalog = self.world.catalog
+        if self._hearing is None or time < self._heard_at:
+            of_hosts, of_instances = (
+                list(map(self.any_of, self.signals_of[of])) for of in ("host", "instance")
+            )
+            self._hearing = HostHearing(len(catalog.hosts), of_hosts, of_instances)
+        self._heard_at = time
+        return self._hearing.marks(np.asarray(catalog.instances["host"], np.int64), ended_ts, time)
 
     # Checkpoints
 

@@ -255,8 +255,9 @@ class Deploys:
 
     def file_late_samples(self) -> None:
         """Before a new policy, whose tables may read them otherwise."""
-        for series, ledger in self._histories.ledgers.items():
-            if any(one.late for one in ledger.departed):
+        for series in self._histories.ledgers:
+            ledger = self._histories.ledgers.peek(series)
+            if any(period.late for period in ledger.departed):
                 filed = (self.pasts.opened(one).packed() if one.late else one for one in ledger.departed)
                 self._histories.ledgers[series] = replace(ledger, departed=tuple(filed))
 
@@ -311,14 +312,14 @@ class Deploys:
     def review(self, time: float, position: int | None) -> None:
         """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
         histories = self._histories
-        for series, service in histories.take_due(time, is_rationed=position is not None).items():
-            ledger, history = histories.ledgers[series], histories.by_series.peek(series)
+        for series, (service, ledger) in histories.take_due(time, is_rationed=position is not None).items():
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
-            histories.ledgers[series] = ledger = replace(ledger, review_at=math.inf)
+            history, ledger = histories.by_series.peek(series), replace(ledger, review_at=math.inf)
             if history and not _is_closed(history, time) and not self.is_unseen(series):
+                histories.ledgers[series] = ledger
                 history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
-            histories.put(series, self._pruned(service, history, ledger, time), service)
+            histories.put_away(series, self._pruned(service, history, ledger, time), math.inf)
 
     def _judged(
         self, series: int, history: History, ledger: VersionLedger, time: float, is_urgent: bool

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import heapq
 import math
+from collections.abc import Callable
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.tables import Tables
@@ -18,16 +20,19 @@ from galewatch.evidence.deploys.ledger import (
     VersionLedger,
     VersionRollout,
 )
+from galewatch.evidence.deploys.packed_store import PackedStore
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
+    Headcount,
     History,
+    Proof,
     Shares,
     Standard,
+    Verdict,
     VersionFailure,
     bounded,
     longest,
 )
-from galewatch.evidence.deploys.timeline_store import TimelineStore
 from galewatch.evidence.deploys.unasked import Unasked
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
@@ -39,6 +44,20 @@ T = TypeVar("T")
 Waiting = TypeVar("Waiting", DeployNotice, VersionRollout)
 _Review = tuple[float, str]
 """When a service is to be judged again, and its name."""
+FEW_DEPARTED = 8
+"""A ledger with more stays open between its moves, since each would decode and encode them all."""
+
+_decode_timeline = msgspec.msgpack.Decoder(History).decode
+_decode_ledger = msgspec.msgpack.Decoder(VersionLedger).decode
+_FIELD_NAMES = msgspec.msgpack.encode(
+    [record.__struct_fields__ for record in (VersionFailure, Proof, Headcount, Verdict, DeployNotice)]
+)
+
+
+def timeline_store() -> PackedStore[History]:
+    """A timeline's old verdicts cannot be dropped, since they tell which version is the last good one. So
+    timelines are compressed."""
+    return PackedStore(_decode_timeline, (), _FIELD_NAMES)
 
 
 def rollback_standards(policy: Policy) -> list[tuple[str, str, float]]:
@@ -69,8 +88,9 @@ class Histories:
     def __init__(self, tables: Tables, numbers: FleetNumbers, rations: Rations) -> None:
         self.world, self.rations = tables.world, rations
         self.pasts = InstanceHistoryReader(tables, numbers, rollback_symptoms(tables.world.policy))
-        self.by_series = TimelineStore()
-        self.ledgers: dict[int, VersionLedger] = {}
+        self.by_series, self.ledgers = timeline_store(), PackedStore(_decode_ledger, BLANK)
+        self._with_holes: set[int] = set()
+        """It has each series whose ledger has holes, and may have others."""
         self.unlisted = Unlisted(rations)
         self._reviews: list[_Review] = []
         """A heap, which may also hold times that no longer stand."""
@@ -93,41 +113,61 @@ class Histories:
         """Finds the services where a notice with no time bars a rollback of the current version, and says
         when the last such notice of each arrived."""
         found = {}
-        for series, ledger in self.ledgers.items() if longest_window_s(self.world.policy) else ():
-            if arrivals := [hole.ts for hole in ledger.holes if hole.is_undated]:
+        self._with_holes = {series for series in self._with_holes if self.ledgers.peek(series).holes}
+        for series in sorted(self._with_holes) if longest_window_s(self.world.policy) else ():
+            if arrivals := [hole.ts for hole in self.ledgers.peek(series).holes if hole.is_undated]:
                 later = {notice.version for notice in self.by_series.peek(series) if notice.ts > arrivals[-1]}
                 if len(later) < 2:
                     found[self.world.subject_name(series, "service")] = arrivals[-1]
         return found
 
-    def put(self, series: int, ledger: VersionLedger, service: str = "") -> None:
-        """Whoever has the name of the series' service at hand may give it."""
-        if ledger.review_at != math.inf and ledger.review_at != self.ledgers.get(series, BLANK).review_at:
-            service = service or self.world.subject_name(series, "service")
+    def put(self, series: int, ledger: VersionLedger) -> None:
+        """Stores a ledger that may soon be read again."""
+        if ledger.review_at != math.inf and ledger.review_at != self.ledgers.peek(series).review_at:
+            heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))
+        self._store(series, ledger, self.ledgers.__setitem__)
+
+    def put_away(self, series: int, ledger: VersionLedger, was_due_at: float) -> None:
+        """Stores a calm service's ledger, as bytes unless it is in use. `was_due_at` was its `review_at`."""
+        if ledger.review_at != math.inf and ledger.review_at != was_due_at:
+            service = self.world.catalog.services[self.world.subject_of(series)]
             heapq.heappush(self._reviews, (ledger.review_at, service))
+        stays_open = self.ledgers.is_open(series) or len(ledger.departed) > FEW_DEPARTED
+        self._store(series, ledger, self.ledgers.__setitem__ if stays_open else self.ledgers.put_away)
+
+    def _store(self, series: int, ledger: VersionLedger, keep: Callable[[int, VersionLedger], None]) -> None:
+        if ledger.holes:
+            self._with_holes.add(series)
         if ledger.departed or ledger != BLANK:
-            self.ledgers[series] = ledger
+            keep(series, ledger)
         else:
             self.ledgers.pop(series, None)
+
+    def tidy(self, time: float) -> None:
+        self.by_series.tidy(time)
+        self.ledgers.tidy(time)
 
     def forget(self, series: int) -> bool:
         """Whether it had a timeline."""
         self.ledgers.pop(series, None)
         return self.by_series.pop(series, None) is not None
 
-    def take_due(self, time: float, is_rationed: bool) -> dict[int, str]:
-        """Returns the services whose reviews have come, by series. A partition has only so many at once."""
+    def take_due(self, time: float, is_rationed: bool) -> dict[int, tuple[str, VersionLedger]]:
+        """Returns each service whose review has come, and its ledger. A partition has only so many."""
         while self._reviews and self._reviews[0][0] <= time:
             review = heapq.heappop(self._reviews)
             heapq.heappush(self._overdue.setdefault(partition_of("service", review[1]), []), review)
-        due: dict[int, str] = {}
+        due: dict[int, tuple[str, VersionLedger]] = {}
         for partition, heap in list(self._overdue.items()):
             end = len(due) + (self.rations.most(partition, "reviews") if is_rationed else len(heap))
             while heap and len(due) < end:
                 review_at, service = heapq.heappop(heap)
-                series = service in self.world.topology and self.series_of(service)
-                if series and self.ledgers.get(series, BLANK).review_at == review_at:
-                    due[series] = service
+                slot = self.world.targets["service"].get(service)
+                if slot is None or not (signal := self.world.deploy_signal):
+                    continue
+                ledger = self.ledgers.peek(series := self.world.series[signal].item(slot))
+                if ledger.review_at == review_at:
+                    due[series] = service, ledger
             if not heap:
                 del self._overdue[partition]
         return due
@@ -136,9 +176,9 @@ class Histories:
         """Call it before the tables follow a new policy, which may read the departed's rows otherwise."""
         old = self.world.policy
         is_same = rollback_symptoms(old) == rollback_symptoms(new) and read_departures_alike(old, new)
-        for series, ledger in () if is_same else self.ledgers.items():
-            if ledger.departed:
-                self.ledgers[series] = self.pasts.detached(ledger)
+        for series in () if is_same else self.ledgers:
+            if (ledger := self.ledgers.peek(series)).departed:
+                self.ledgers.put_away(series, self.pasts.detached(ledger))
 
     def carry(self, old: Histories, tables: Tables) -> None:
         """Takes over what was kept under another policy."""
@@ -159,7 +199,7 @@ class Histories:
         same_layout = {name for name in kept if _layout(conditions[0][name]) == _layout(conditions[1][name])}
         if world.deploy_signal == before.deploy_signal and is_same:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
-            self._overdue = old._overdue
+            self._overdue, self._with_holes = old._overdue, old._with_holes
             return
         heirs = _heirs(before.policy, world.policy, names)
         # A new condition may read the same rule as any old one.
@@ -172,7 +212,7 @@ class Histories:
                 _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts)
                 for one in old.by_series.get(series, ())
             )
-            ledger = _leftovers_renamed(self.pasts.detached(old.ledgers.get(series, BLANK)), waits)
+            ledger = _leftovers_renamed(self.pasts.detached(old.ledgers.peek(series)), waits)
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
             ledger = replace(ledger, departed=departed, early=early)

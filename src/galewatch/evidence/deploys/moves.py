@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from galewatch.evidence.deploys.deploys import Deploys, awaits_no_verdict, is_settled
 from galewatch.evidence.deploys.ledger import (
-    BLANK,
     DEPARTED_MIN,
     EMPTY,
     KEPT_S,
@@ -59,7 +58,7 @@ class Moves:
         if not (signal := self._world.deploy_signal):
             return False
         histories, series = self._histories, self._world.series[signal].item(service)
-        ledger, history = histories.ledgers.get(series, BLANK), histories.by_series.peek(series)
+        ledger, history = histories.ledgers.peek(series), histories.by_series.peek(series)
         if ledger.lingering or ledger.echoes or ledger.holes or (history and not awaits_no_verdict(history)):
             return False
         if service in self._topology.listed:
@@ -70,10 +69,8 @@ class Moves:
         if not (totals and all(map(self._pasts.parting.is_calm, left))):
             return False
         if left or joined:
-            ledger = self.with_moves(
-                ledger, service, left, joined, totals, history, time, EMPTY, is_realiased
-            )
-            histories.put(series, ledger, self._world.catalog.services[service])
+            moved = self.with_moves(ledger, service, left, joined, totals, history, time, EMPTY, is_realiased)
+            histories.put_away(series, moved, ledger.review_at)
         if history and joined:
             self.reset_unversioned(joined, history, position)
         return True

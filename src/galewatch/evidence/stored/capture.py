@@ -13,7 +13,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
-from galewatch.evidence.deploys.timeline_store import TimelineStore
+from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.packed_store import PackedStore
+from galewatch.evidence.deploys.releases import History
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
 from galewatch.native.frozen import FrozenTable, Scratch
@@ -32,13 +34,15 @@ class Capture:
         tables: Tables,
         changed: Numbers,
         rest: Observed,
-        timelines: TimelineStore,
+        timelines: PackedStore[History],
+        ledgers: PackedStore[VersionLedger],
         numbers: FleetNumbers,
         only: NDArray[np.bool_] | None,
     ) -> None:
-        """`changed`, `rest` and `timelines` are copies of all but the tables, in the fold's own numbers."""
+        """`changed`, `rest` and the stores are copies of all but the tables, in the fold's own numbers."""
         world, self._changed, self._rest = tables.world, changed, rest
-        self._signals, self._timelines = world.policy.signals, timelines
+        self._signals, self._timelines, self._ledgers = world.policy.signals, timelines, ledgers
+        self._series, self._occupied = world.series, list[tuple[str, Numbers]]()
         self._fleet_series = numbers.fleet_numbers(np.arange(len(changed)))
         self._fleet_slots = {
             of: numbers.fleet_slots(of, np.arange(world.catalog.subjects(of))) for of in SUBJECTS
@@ -50,14 +54,32 @@ class Capture:
                 wanted = None if only is None else only[world.series[signal]]
                 frozen = FrozenTable(table, self._fleet_slots[self._signals[signal].of], wanted)
                 self._tables.setdefault(signal, {})[name] = frozen
+                self._occupied.append((signal, table.occupied()))
         self._scratch = Scratch()
         self._keys: dict[int, NDArray[np.bool_]] = {}
 
     def close(self) -> None:
         del self._tables, self._scratch
 
-    def part(self, series: Numbers, partitions: Collection[int] = ()) -> Observed:
-        """No series may be asked for twice. `partitions` says whose rations and waiting rooms go along."""
+    def series_with_evidence(self) -> Numbers:
+        """Returns the series of which a part could have anything, in rising order."""
+        has_any, rest = self._changed != 0, self._rest
+        for signal, slots in self._occupied:
+            has_any[self._series[signal].take(slots)] = True
+        for by_series in rest.facts, rest.labels, rest.clusters, self._timelines, self._ledgers:
+            has_any[np.fromiter(by_series, np.int64, len(by_series))] = True
+        return np.flatnonzero(has_any)
+
+    def part(
+        self, series: Numbers, partitions: Collection[int] = (), only_to_encode: bool = False
+    ) -> Observed:
+        """No series may be asked for twice. `partitions` says whose rations and waiting rooms go along.
+
+        A part that is `only_to_encode` has MessagePack in place of its timelines and ledgers.
+        """
+        timelines, ledgers = (
+            store.encoded_item if only_to_encode else store.peek for store in (self._timelines, self._ledgers)
+        )
         series, rest = series[self._fleet_series[series].argsort(kind="stable")], self._rest
         changed = series[self._changed[series] != 0]
         changes = np.stack([self._fleet_series[changed], self._changed[changed]], axis=1).astype("<i8")
@@ -71,8 +93,8 @@ class Capture:
             facts=self._among(rest.facts, series),
             labels=self._among(rest.labels, series),
             clusters=self._among(rest.clusters, series),
-            notices=self._among(self._timelines, series, self._timelines.peek),
-            ledgers=self._among(rest.ledgers, series),
+            notices=self._among(self._timelines, series, timelines),
+            ledgers=self._among(self._ledgers, series, ledgers),
             changes=memoryview(changes.tobytes()),
         )
 
@@ -81,7 +103,7 @@ class Capture:
         return self._rest.rooms()
 
     def _among(
-        self, by_series: Mapping[int, T], series: Numbers, read: Callable[[int], T] | None = None
+        self, by_series: Mapping[int, T], series: Numbers, read: Callable[[int], Any] | None = None
     ) -> dict[int, T]:
         if not by_series:
             return {}

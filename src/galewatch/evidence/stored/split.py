@@ -7,16 +7,16 @@ import numpy as np
 
 from galewatch.evidence.stored.observed import COMMON
 from galewatch.native.texts import Texts
-from galewatch.policy.catalog import SUBJECTS, Numbers
+from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.partitions import PARTITIONS, partitions_of
-from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.audience import unread_by_workers
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import World
 
 PIECE_SERIES_MAX = 16_384
 """They take about 6 MB, or 1 MB compressed."""
-_UNNAMED = PARTITIONS
+_UNNAMED, _UNKNOWN, _WANTED = range(PARTITIONS, PARTITIONS + 3)
 
 
 def by_partition(world: World) -> dict[int, Numbers]:
@@ -24,8 +24,8 @@ def by_partition(world: World) -> dict[int, Numbers]:
     return partitioner(world)()
 
 
-def partitioner(world: World) -> Callable[[], dict[int, Numbers]]:
-    """`by_partition` as of now, to be worked out later on any thread."""
+def partitioner(world: World) -> Callable[..., dict[int, Numbers]]:
+    """Returns `by_partition` as of now, for some series that are chosen later, on any thread."""
     catalog = world.catalog
     names = {of: catalog.names(of).copy() for of in TARGETS}
     services = catalog.instances["service"].copy()
@@ -33,21 +33,35 @@ def partitioner(world: World) -> Callable[[], dict[int, Numbers]]:
 
 
 def _split(
-    policy: Policy, series: dict[str, Numbers], size: int, names: dict[Target, Texts[str]], services: Numbers
+    policy: Policy,
+    series: dict[str, Numbers],
+    size: int,
+    names: dict[Target, Texts[str]],
+    services: Numbers,
+    chosen: Numbers | None = None,
 ) -> dict[int, Numbers]:
-    by_slot: dict[Subject, Numbers] = {
-        of: np.where(its.are_set(), partitions_of(of, its).astype(np.int64), _UNNAMED)
-        for of, its in names.items()
-    }
-    by_slot["instance"] = np.append(by_slot["service"], _UNNAMED)[services]  # A blank one's service is -1.
-    owners = np.full(size, _UNNAMED, np.int8)
+    """A shard has the names of all hosts and evidence of few, so only the chosen ones' names are hashed."""
+    chosen = np.arange(size) if chosen is None else chosen
+    is_chosen, owners = np.zeros(size, np.bool_), np.full(size, _UNNAMED, np.int8)
+    is_chosen[chosen] = True
+    known = {of: np.full(len(column), _UNKNOWN, np.int8) for of, column in names.items()}
     for signal, declared in policy.signals.items():
-        its = by_slot[declared.of]
-        if declared.role == "fact" and declared.of in ("host", "tenant"):
-            its = np.where(its == _UNNAMED, _UNNAMED, COMMON)
-        owners[series[signal]] = its
-    order = owners.argsort(kind="stable")
-    runs = np.split(order, owners[order].searchsorted(np.arange(PARTITIONS + 1, dtype=np.int8)))
+        slots = targets = np.flatnonzero(is_chosen.take(series[signal]))
+        if (of := declared.of) == "instance":
+            slots = slots[services.take(slots) != BLANK]
+            of, targets = "service", services.take(slots)
+        is_named = names[of].are_set().take(targets)
+        slots, targets = slots[is_named], targets[is_named]
+        if declared.role == "fact" and of != "service":
+            owners[series[signal].take(slots)] = COMMON
+            continue
+        known[of][targets[known[of].take(targets) == _UNKNOWN]] = _WANTED
+        wanted = np.flatnonzero(known[of] == _WANTED)
+        known[of][wanted] = partitions_of(of, names[of].picked(wanted))
+        owners[series[signal].take(slots)] = known[of].take(targets)
+    order = (owners := owners.take(chosen)).argsort(kind="stable")
+    starts = owners.take(order).searchsorted(np.arange(PARTITIONS + 1, dtype=np.int8))
+    runs = np.split(chosen.take(order), starts)
     return {number: run for number, run in enumerate(runs[:-1], COMMON) if len(run)}
 
 
