@@ -138,7 +138,7 @@ def compare(shape, seed):
             (disturb(fold.table, *how, time, position), fold.said(time, position)) for fold in folds
         )
         assert ours == theirs
-        assert len({capture.take(EVERY, Scratch()).rows for capture in frozen}) <= 1
+        assert len({bytes(capture.take(EVERY, Scratch()).rows) for capture in frozen}) <= 1
         table = folds[0].table
         forms.update(calm=int((table.first >= 2**31).sum()), rows=table.native.held)
         forms.update(chunks=table.native.chunks.used - 1)

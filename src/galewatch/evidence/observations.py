@@ -178,6 +178,11 @@ class Observations(Readings):
             return view
         return replace(view, awaited=awaited_targets(self.tables, self._book.unsure()))
 
+    @property
+    def service_partitions(self) -> NDArray[np.int8]:
+        """As `FleetSurveyor.partitions`."""
+        return self._surveyor.partitions
+
     def share(self, view: FleetView, time: float) -> None:
         """Takes the surveys of all shards, merged."""
         self.rations.settle(time)

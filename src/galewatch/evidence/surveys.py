@@ -15,7 +15,7 @@ from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.observed import COMMON
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
-from galewatch.policy.partitions import partition_of
+from galewatch.policy.partitions import partitions_of
 from galewatch.policy.schema import Policy
 from galewatch.policy.sites.names import UNNAMED, entry_at, split_entry
 from galewatch.policy.topology import Touched
@@ -25,17 +25,17 @@ class FleetSurveyor:
     def __init__(self, rations: Rations, stands_alone: bool) -> None:
         self._rations, self._stands_alone = rations, stands_alone
         self._view, self.signs = FleetView(), SignsOfLife(FleetView(), stands_alone)
-        self._partitions = np.zeros(0, np.int8)
-        """By the slot of a service. -1 until a survey has worked it out."""
+        self.partitions = np.zeros(0, np.int8)
+        """By the slot of a service in the inventory. It is -1 until a survey has worked it out."""
 
     def survey(self, tables: Tables, kept: Mapping[str, Mapping[int, int]]) -> FleetView:
         """`kept` says how much each partition keeps under each limit on memory."""
         world, by_signal = tables.world, tables.by_signal.items()
         services = world.topology.live("service")
-        self._partitions = lengthened(self._partitions, world.catalog.subjects("service"), -1)
-        for slot in services[self._partitions.take(services) < 0].tolist():
-            self._partitions[slot] = partition_of("service", world.catalog.services[slot])
-        partitions = self._partitions.take(services)
+        self.partitions = lengthened(self.partitions, world.catalog.subjects("service"), -1)
+        new = services[self.partitions.take(services) < 0]
+        self.partitions[new] = partitions_of("service", world.named("service", new))
+        partitions = self.partitions.take(services)
         widths = world.topology.instances["service"].counts.take(services)
         counts = {
             **self._rations.wanted(),
@@ -108,8 +108,8 @@ class FleetSurveyor:
         self._view = msgspec.structs.replace(self._view, arrivals=arrivals)
 
     def follow(self, touched: Touched) -> None:
-        if services := touched.joined["service"]:
-            self._partitions[[slot for slot in services if slot < len(self._partitions)]] = -1
+        if services := touched.joined["service"] + touched.left["service"]:
+            self.partitions[[slot for slot in services if slot < len(self.partitions)]] = -1
         self.signs.follow(touched)
 
     def save(self) -> FleetView:

@@ -134,14 +134,14 @@ def shards_sections(
     observations: Observations, states: Mapping[int, ShardState], own: Collection[int] = EVERY_PARTITION
 ) -> Iterator[Section]:
     """`states` are by partition, and have all but the evidence. A blank partition has no section."""
-    evidence, split = observations.capture(), partitioner(observations.world)
+    evidence, split = observations.capture(), partitioner(observations.world, observations.service_partitions)
     encoded = {number: _encode(state) for number, state in states.items()}
     blank, nothing_seen = _encode(ShardState(Observed())), Observed(time=observations.time)
 
     def sections() -> Iterator[Section]:
-        series = split()
+        series = split(evidence.series_with_evidence())
         for number in sorted([COMMON, *own] if 0 in own else own):
-            observed = evidence.part(series.get(number, _NO_SERIES), [number])
+            observed = evidence.part(series.get(number, _NO_SERIES), [number], only_to_encode=True)
             rest = encoded.get(number, blank)
             if number == COMMON or rest != blank or observed != nothing_seen:
                 fields: dict[str, Parts] = {name: [its] for name, its in sections_in(rest).items()}

@@ -38,11 +38,11 @@ class _Frozen(ctypes.Structure):
 
 
 class TakenRows(NamedTuple):
-    rows: bytes
-    """Packed by the table's `plan`."""
+    rows: memoryview
+    """Packed by the table's `plan`. All of these last until the scratch is used again."""
     row_count: int
     records: Records
-    """Those that are not blank. These and their owners last until the scratch is used again."""
+    """Those that are not blank."""
     owners: Integers
 
 
@@ -81,4 +81,4 @@ class FrozenTable:
         records, owners = scratch.room_for(len(slots), SERIES), scratch.room_for(len(slots), slots.dtype)
         size = _take(*on, rows.ctypes.data, records.ctypes.data, owners.ctypes.data)
         found = self._native.records_taken
-        return TakenRows(rows[:size].tobytes(), count, records[:found], owners[:found])
+        return TakenRows(rows[:size].data, count, records[:found], owners[:found])

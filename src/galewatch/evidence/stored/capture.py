@@ -132,14 +132,16 @@ class Capture:
                         out.add(owners.tobytes(), len(owners), SLOT),
                     )
                     tables.append(StoredTable(signal, name, *stored))
-        return tables, memoryview(b"".join(out.pieces))
+        return tables, memoryview(out.content).toreadonly()
 
 
 class _Output:
     def __init__(self) -> None:
-        self.pieces, self._size = list[bytes](), 0
+        self.content = bytearray()
 
-    def add(self, data: bytes, count: int, dtype: np.dtype[Any], plan: Plan = ()) -> StoredRecords:
-        offset, self._size = self._size, self._size + len(data)
-        self.pieces.append(data)
+    def add(
+        self, data: bytes | memoryview, count: int, dtype: np.dtype[Any], plan: Plan = ()
+    ) -> StoredRecords:
+        offset = len(self.content)
+        self.content += data
         return StoredRecords.of(dtype, offset, count, plan if count else ())

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.stored.observed import COMMON
 from galewatch.native.texts import Texts
@@ -16,20 +17,27 @@ from galewatch.policy.world import World
 
 PIECE_SERIES_MAX = 16_384
 """They take about 6 MB, or 1 MB compressed."""
-_UNNAMED, _UNKNOWN, _WANTED = range(PARTITIONS, PARTITIONS + 3)
+_UNKNOWN, _UNNAMED, _WANTED = -1, PARTITIONS, PARTITIONS + 1
 
 
 def by_partition(world: World) -> dict[int, Numbers]:
     """An instance's series go with its service. The facts of hosts and tenants are `COMMON`."""
-    return partitioner(world)()
+    return partitioner(world, np.zeros(0, np.int8))(np.arange(world.catalog.size))
 
 
-def partitioner(world: World) -> Callable[..., dict[int, Numbers]]:
-    """Returns `by_partition` as of now, for some series that are chosen later, on any thread."""
+def partitioner(
+    world: World, service_partitions: NDArray[np.int8]
+) -> Callable[[Numbers], dict[int, Numbers]]:
+    """Returns `by_partition` as of now, for some series that are chosen later, on any thread.
+
+    `service_partitions` has those that are known already, by slot, and -1 for the others.
+    """
     catalog = world.catalog
     names = {of: catalog.names(of).copy() for of in TARGETS}
     services = catalog.instances["service"].copy()
-    return partial(_split, world.policy, world.series, catalog.size, names, services)
+    return partial(
+        _split, world.policy, world.series, catalog.size, names, services, service_partitions.copy()
+    )
 
 
 def _split(
@@ -38,13 +46,14 @@ def _split(
     size: int,
     names: dict[Target, Texts[str]],
     services: Numbers,
-    chosen: Numbers | None = None,
+    service_partitions: NDArray[np.int8],
+    chosen: Numbers,
 ) -> dict[int, Numbers]:
     """A shard has the names of all hosts and evidence of few, so only the chosen ones' names are hashed."""
-    chosen = np.arange(size) if chosen is None else chosen
     is_chosen, owners = np.zeros(size, np.bool_), np.full(size, _UNNAMED, np.int8)
     is_chosen[chosen] = True
     known = {of: np.full(len(column), _UNKNOWN, np.int8) for of, column in names.items()}
+    known["service"][: len(service_partitions)] = service_partitions
     for signal, declared in policy.signals.items():
         slots = targets = np.flatnonzero(is_chosen.take(series[signal]))
         if (of := declared.of) == "instance":
