@@ -1,7 +1,7 @@
 """What one shard of a large fleet spends on calm services: `python -m benchmarks.scale.large_shard`.
 
-A shard has a slot for each of the fleet's hosts and tenants, which no replay of a tiled log shows. This one has
-two partitions of a fleet of a hundred times, whose series all report every ten seconds, with some noise.
+A shard has a slot for each of the fleet's hosts and tenants, which no replay of a tiled log shows. This one
+has two partitions of a fleet of a hundred times, whose series all report every ten seconds, with some noise.
 """
 
 import argparse
