@@ -58,6 +58,8 @@ class IncidentsWanted(msgspec.Struct, frozen=True):
     limit: int = sys.maxsize
     id: int | None = None
     """Only this one."""
+    rack: str | None = None
+    """Only those of this rack."""
     with_members: bool = False
 
 

@@ -175,7 +175,8 @@ class IncidentIndex:
             is_open = by_id[id_].closed is None
             return not is_open, -self._counts_of(id_)["failing", ""] * is_open, id_ if is_open else -id_
 
-        return [self._view(id_, held, position) for id_ in sorted(by_id, key=rank)[: wanted.limit]]
+        ids = (id_ for id_, incident in by_id.items() if wanted.rack in (None, incident.rack))
+        return [self._view(id_, held, position) for id_ in sorted(ids, key=rank)[: wanted.limit]]
 
     def _counts_of(self, incident: int) -> Counter[tuple[str, str]]:
         return self._counts.get(incident) or Counter()

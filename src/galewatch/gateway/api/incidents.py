@@ -62,7 +62,8 @@ def _incident_id(request: web.Request) -> int:
 @takes_turns
 async def get_incidents(request: web.Request) -> web.Response:
     authorize(request, "read")
-    wanted = IncidentsWanted(head_of(request).index, query_number(request, "limit", LIMIT_MAX, 1, LIMIT_MAX))
+    limit = query_number(request, "limit", LIMIT_MAX, 1, LIMIT_MAX)
+    wanted = IncidentsWanted(head_of(request).index, limit, rack=request.query.get("rack"))
     found = await request.app[BACKEND].gates.ask_any(INCIDENTS, wanted)
     return lines_response(msgspec.json.Encoder().encode_lines(found))
 

@@ -33,7 +33,7 @@ export function Cluster({ query }) {
       <${Card} id="list" title="Machines">${overview.machines.map((machine) => html`
         <${Row} key=${machine.name} title=${html`<strong>${machine.name}</strong>`}
           note=${joined(machine.name === status.leader && "leader", `${number(machine.groups)} ${machine.groups === 1 ? "replica" : "replicas"}`, machine.problem)}>
-          <${Badge} state=${machineState(machine, error)}>${!error && machine.problem ? "unwell" : null}<//>
+          <${Badge} state=${machineState(machine, error)}>${!error && machine.problem && !machine.down ? "warning" : null}<//>
         <//>`)}
       <//>
       <${Doctor} />

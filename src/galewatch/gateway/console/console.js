@@ -26,6 +26,8 @@ function SignIn({ cause, onSignIn }) {
     field.current.focus();
   }, []);
 
+  useEffect(() => void (unchecked && isCurrent && status.ready && setMessage("The cluster is back: sign in again.")), [status?.ready]);
+
   async function submit(event) {
     event.preventDefault();
     const token = field.current.value.trim();

@@ -6,12 +6,11 @@ import { Card, Empty, Heading, Loaded, named, PAGE_ROWS, Pager, Row } from "./pa
 import { usePoll } from "./poll.js";
 import { changeQuery, href } from "./route.js";
 import { html, useLayoutEffect, useRef, useShared } from "./ui.js";
-import { clock, joined, number, pairs, spaced } from "./words.js";
+import { clock, joined, number, pairs, SINCE, spaced } from "./words.js";
 
 const POLL_MS = 2000;
 const NEWEST_ROWS = 8;
 const DECIDED = ["act", "no_action", "blocked", "escalated", "merged"];
-const SINCE = { "1h": "The last hour", "24h": "The last day", "7d": "The last week" };
 
 function DecisionRow({ decision }) {
   const { action, action_state: state, action_outcome: outcome } = decision;
@@ -69,7 +68,7 @@ export function Decisions({ query }) {
       ${options.map(([value, words]) => html`<option value=${value}>${words}</option>`)}
       ${query[name] && !options.some(([value]) => value === query[name]) && html`<option>${query[name]}</option>`}
     </select></label>`;
-  return html`<${Heading} title="Decisions"><span class="quiet">${number(overview.decisions)} in all</span><//>
+  return html`<${Heading} title="Decisions">${!(target || kind || outcome || since) && html`<span class="quiet">${number(overview.decisions)} in all</span>`}<//>
     <div class="filters">
       <label>Target <input id="target" name="target" ref=${field} placeholder="Any, or a whole id" autocapitalize="off" onChange=${choose} /></label>
       ${choice("kind", "Kind", "Any", Object.keys(overview.controls.modes).map((name) => [name, name]))}

@@ -30,11 +30,12 @@ export const Outage = ({ stops, isCutOff }) => html`
   ${isCutOff && banner("down", "This machine is not ready. If the others say the same, nothing can be decided.",
     !stops.length && " It cannot tell whether actions have been stopped.")}`;
 
-// The gravest come first, since a phone shows only a few lines.
+// The gravest come first, and machines with the same problem share a line, since a phone shows only a few.
 export function Banners() {
   const { status, isAnswering, overview, stops, error } = useShared();
   const current = error ? null : overview;
   const unwell = current?.machines.filter((machine) => machine.problem).sort((a, b) => b.down - a.down) ?? [];
+  const named = [...Map.groupBy(unwell, ({ problem }) => problem)].slice(0, UNWELL_NAMED);
   const unwellSites = Object.keys(status?.sites ?? {}).filter((name) => status.sites[name] === "source_unread");
   // The gateway answers and has no overview: it reaches no majority of the members, or too few gates.
   const isCutOff = error && (isAnswering || error.status) && status?.ready === false;
@@ -42,8 +43,9 @@ export function Banners() {
     <${Outage} stops=${stops} isCutOff=${isCutOff} />
     ${error && banner("down", `This page is out of date: ${error.message}. Trying again; any other machine serves it too.`)}
     ${current?.cannot_decide && banner("down", `Nothing can be decided: ${current.cannot_decide}.`)}
-    ${unwell.slice(0, UNWELL_NAMED).map((machine) => banner(machineState(machine), `${machine.name}: ${machine.problem}`))}
-    ${unwell.length > UNWELL_NAMED && banner("not ready", html`<a href=${href("cluster")}>${number(unwell.length)} machines are unwell.</a>`)}
+    ${named.map(([problem, machines]) => banner(machineState(machines[0]),
+      html`<span class="clamped">${machines.map(({ name }) => name).join(", ")}: ${problem}</span>`))}
+    ${unwell.length > named.flatMap(([, machines]) => machines).length && banner("not ready", html`<a href=${href("cluster")}>${number(unwell.length)} machines are unwell.</a>`)}
     ${unwellSites.length > 0 && banner("not ready", html`<a href=${href("cluster")}>${unwellSites.length > UNWELL_NAMED
       ? `${number(unwellSites.length)} sites are` : `${unwellSites.join(", ")}:`} not being read.</a>`)}
     ${overview?.controls.actuator === false && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed.")}

@@ -1,7 +1,7 @@
 // Placing, listing and lifting holds.
 
 import { Row } from "./parts.js";
-import { targetHref } from "./route.js";
+import { href, targetHref } from "./route.js";
 import { html, useLayoutEffect, useRef, useShared, useState } from "./ui.js";
 import { expiry, joined, signed } from "./words.js";
 
@@ -11,7 +11,7 @@ const VETO_ENDS = {
 };
 
 export const inRack = (rack) => ({ select: [`rack="${rack}"`], of: "host" });
-const covered = ({ of, target, select }) => target ?? `${of}s with ${select.join(", ")}`;
+const covered = ({ of, target, select, incident }) => target ?? (incident ? `the members of incident ${incident}` : `${of}s with ${select.join(", ")}`);
 
 function Scope() {
   const [by, setBy] = useState("target");
@@ -37,7 +37,7 @@ const selectorText = (select) => [...new Set((select ?? []).map((matcher) => mat
 // A person's second hold on the same targets and kind takes the place of their first.
 const replacedBy = (order, holds, author) => holds.find((hold) =>
   hold.author === author && !VETO_ENDS[hold.until] && (hold.kind ?? null) === order.kind && (order.of ?? hold.of) === hold.of
-  && hold.target === (order.target ?? null) && selectorText(hold.select) === selectorText(order.select));
+  && hold.target === (order.target ?? null) && hold.incident === order.incident && selectorText(hold.select) === selectorText(order.select));
 
 function Replacement({ find }) {
   const [hold, setHold] = useState(), warning = useRef();
@@ -76,15 +76,16 @@ export function HoldButton({ scope, name, kinds }) {
 
 function HoldRow({ hold }) {
   const { may, order } = useShared();
-  const { of, target, select, kind, prefix, until, expires, author, labels } = hold;
+  const { of, target, select, incident, kind, prefix, until, expires, author, labels } = hold;
   const what = kind ? `${kind} of ${covered(hold)}` : covered(hold);
   const rack = of === "host" && select?.length === 1 && /^rack=([^~"].*)$/.exec(select[0])?.[1];
-  const release = () =>
-    order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body: { of, target, select, kind, prefix, placed_by: author } });
-  return html`<${Row} to=${target ? targetHref(of, target) : rack && targetHref("rack", rack)} title=${html`Hold on <strong>${what}</strong>`}
+  const body = { ...(incident ? { incident } : { of, target, select }), kind, prefix, placed_by: author };
+  const release = () => order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body });
+  const to = incident ? href("incident", { id: incident }) : target ? targetHref(of, target) : rack && targetHref("rack", rack);
+  return html`<${Row} to=${to} title=${html`Hold on <strong>${what}</strong>`}
     note=${joined(signed(hold), labels && `For ${Object.values(labels).join(", ")}`, VETO_ENDS[until] ?? (expires ? expiry(expires) : "Until released"))}>
     ${may("operate") && html`<button aria-label="Release the hold on ${what}" onClick=${release}>Release</button>`}
   <//>`;
 }
 
-export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.kind, hold.until, hold.author, hold.labels, hold.reason])} hold=${hold} />`;
+export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.incident, hold.kind, hold.until, hold.author, hold.labels, hold.reason])} hold=${hold} />`;

@@ -1,7 +1,8 @@
-// The first page: what waits for a person, and then what the agent is doing.
+// The first page: the open incidents, what waits for a person, and then what the agent is doing.
 
 import { OUTCOMES } from "./actions.js";
 import { NewestDecisions } from "./decisions.js";
+import { OpenIncidents } from "./incidents.js";
 import { FirstRows } from "./lists.js";
 import { Card, Heading, Loaded } from "./parts.js";
 import { usePoll } from "./poll.js";
@@ -21,16 +22,18 @@ function Outcomes() {
 }
 
 export function Home() {
-  const { counts, decisions } = useShared().overview;
+  const { counts, decisions, incident_totals: incidents } = useShared().overview;
   const figures = [
     ["deciding", "Being decided", counts.open_slots],
     ["blocked", "Blocked", counts.blocked],
     ["unfinished", "Unfinished", counts.unfinished],
     ["in-force", counts.shadows ? `In force, and ${number(counts.shadows)} in shadow` : "In force", counts.in_force - counts.shadows],
     ["silent", "Silent series", counts.silent_series],
+    ...(incidents.remembered && !incidents.open ? [["incidents", "Past incidents", incidents.remembered]] : []),
     ["decisions", "Decisions", decisions],
   ];
   return html`<div class="unseen"><${Heading} title="Now" /></div>
+    <${OpenIncidents} />
     <${FirstRows} name="waiting" />
     <div id="figures">${figures.map(([view, name, count]) =>
       html`<a class="card" href=${href(view)}><strong>${number(count)}</strong>${name}</a>`)}</div>

@@ -2,6 +2,7 @@
 
 import { Outcome } from "./actions.js";
 import { HoldButton, holdRow, inRack } from "./holds.js";
+import { incidentRow } from "./incidents.js";
 import { Badge, Card, Empty, Heading, Loaded, named, PAGE_ROWS, Paged, Row } from "./parts.js";
 import { usePoll } from "./poll.js";
 import { actionHref, href, offsetOf, targetHref } from "./route.js";
@@ -11,6 +12,7 @@ import { clock, joined, number, pairs } from "./words.js";
 
 const FIRST_ROWS = 5;
 const POLL_MS = 5000;
+const TONES = { failing: "firing", blocked: "blocked", "awaits approval": "pending", halted: "failed" };
 
 const unfinishedRow = (action) => html`
   <${Row} key=${action.id} to=${actionHref(action.id)} title=${named(action.kind, action.target)} note=${joined(pairs(action.params), action.note)}>
@@ -68,8 +70,10 @@ export function GateRows({ name, query, ifEmpty = "None." }) {
   const { id } = query, wanted = offsetOf(query);
   const poll = usePoll(async (read) =>
     ({ offset: wanted, ...(await read(`/v1/lists/${name}`, { id, offset: wanted, limit: PAGE_ROWS })) }), [name, id, wanted], POLL_MS);
-  const row = ({ of, target, note }) => html`
-    <${Row} to=${targetHref(of, target)} title=${html`<strong>${target}</strong>`}><span class="quiet">${note}</span><//>`;
+  const row = ({ of, target, note, state }) => html`
+    <${Row} to=${targetHref(of, target)} title=${html`<strong>${target}</strong>`} note=${state && note}>
+      ${state ? html`<${Badge} state=${TONES[state]}>${state}<//>` : html`<span class="quiet">${note}</span>`}
+    <//>`;
   return html`<${Loaded} poll=${poll}>${({ rows, total, offset }) =>
     html`<${Paged} rows=${rows.map(row)} offset=${offset} total=${total} ifEmpty=${ifEmpty} />`}<//>`;
 }
@@ -82,7 +86,9 @@ export const LIST_VIEWS = Object.fromEntries(Object.keys({ ...IN_OVERVIEW, ...IN
 export function Rack({ query }) {
   const { id } = query, matchers = [`rack=${id}`, ...inRack(id).select];
   const holds = useShared().overview.controls.holds.filter(({ select }) => select?.some((one) => matchers.includes(one)));
+  const { data: incidents = [] } = usePoll((read) => read("/v1/incidents", { rack: id, limit: 1 }), [id], POLL_MS);
   return html`<${Heading} over="Rack" title=${id}><${HoldButton} scope=${inRack(id)} name="every host in rack ${id}" /><//>
+    ${incidents.length > 0 && html`<${Card} id="incidents">${incidents.map(incidentRow)}<//>`}
     ${holds.length > 0 && html`<${Card} id="holds">${holds.map(holdRow)}<//>`}
     <${Card} id="list" title="Hosts"><${GateRows} name="rack" query=${query} ifEmpty="No host is in this rack." /><//>`;
 }
@@ -90,11 +96,12 @@ export function Rack({ query }) {
 export function Page({ query }) {
   const poll = usePoll((read) => read("/v1/page", { key: query.id }), [], POLL_MS);
   const links = { action: actionHref, target: (id) => targetHref(null, id), signal: () => href("silent") };
+  Object.assign(links, { incident: (id) => href("incident", { id }), rack: (id) => targetHref("rack", id), runbook_url: (url) => url });
   const detail = ([name, value]) => html`<${Row} note=${name}
     title=${Object.hasOwn(links, name) ? html`<a class="cover onward" href=${links[name](value)}>${value}</a>` : value} />`;
   return html`<${Loaded} poll=${poll}>${({ details: { targets, ...details }, ...page }) => html`
     <${Heading} over="Page · ${clock(page.time)}" title=${page.key}><${PageState} ...${page} /><//>
     <${Card} id="page"><p class="body">${page.summary}</p>${Object.entries(details).map(detail)}<//>
-    ${(targets || details.target) && html`<${Card} id="list" title="Targets that keep it open"><${GateRows} name="page" query=${query} ifEmpty="None." /><//>`}`}
+    ${!details.incident && (targets || details.target) && html`<${Card} id="list" title="Targets that keep it open"><${GateRows} name="page" query=${query} ifEmpty="None." /><//>`}`}
   <//>`;
 }

@@ -2,6 +2,7 @@
 
 export const number = (value) => value.toLocaleString("en");
 export const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 }).format;
+export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const spaced = (name) => name.replaceAll("_", " ");
 export const pairs = (object) => Object.entries(object ?? {}).map(([name, value]) => `${name}=${value}`).join(" ");
 export const joined = (...parts) => parts.filter(Boolean).join(" · ");
@@ -9,6 +10,8 @@ export const joined = (...parts) => parts.filter(Boolean).join(" · ");
 export const utc = (time) => new Date(time * 1000).toJSON()?.slice(0, -5).replace("T", " ") ?? "never";
 // With the date, unless it is today's.
 export const clock = (time) => `${utc(time).replace(utc(Date.now() / 1000).slice(0, 11), "")} UTC`;
+
+export const SINCE = { "1h": "The last hour", "24h": "The last day", "7d": "The last week" };
 
 export function span(seconds) {
   const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([least]) => seconds >= 1.9 * least) ?? [1, "s"];
