@@ -47,6 +47,27 @@ BUGS = [
         {"if in_scope(placed.hold.scope, labels):": "if True:"},
     ),
     Bug(
+        "let an incident's page stand for an outsider that joins a page",
+        "incidents",
+        "an incident's page hid an outsider",
+        "gate/commons/paging/pages.py",
+        {"page.replaced_by.get(name) != incident": "name not in page.replaced_by"},
+    ),
+    Bug(
+        "keep a retry after its action has ended",
+        "incidents",
+        "a step was repeated with no retry",
+        "gate/decider/endings.py",
+        {'if state.retried and ending in ("done", "failed")': 'if state.retried and ending == "failed"'},
+    ),
+    Bug(
+        "tell no decider of a held incident's later members",
+        "incidents",
+        "the agent acted on an incident that is on hold",
+        "gate/decider/decider.py",
+        {"self.holds.admit(briefing.held_members)": "pass"},
+    ),
+    Bug(
         "let a stop replace a colleague's",
         "restraints",
         "the wrong stops stand",

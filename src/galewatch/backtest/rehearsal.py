@@ -117,7 +117,7 @@ class Rehearsal:
             self.run_until(entry.time)
             self._append(Kind.EVENTS, entry.payload, entry.count, entry.batches, entry.skipped)
 
-    def order(self, order: records.Control | records.Request | records.Configure) -> OrderAnswer:
+    def order(self, order: records.AnyOrder) -> OrderAnswer:
         self._record(order)
         position = self._position
         self._apply()

@@ -473,6 +473,7 @@ class Overview(msgspec.Struct, frozen=True):
     """It counts all that belong in those two lists, however few were asked for."""
     budgets: list[BudgetUse]
     pages: list[Page]
+    """All but those for which an incident's page stands in everywhere."""
     incidents: list[IncidentView]
     """The first few, in the order of `GET /v1/incidents`."""
     incident_totals: IncidentTotals

@@ -113,6 +113,8 @@ class NeedStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """If that item is an instance."""
     blind_since: float = NEVER
     """For an item that `is_blind`: the log time since which it has been."""
+    values: str = ""
+    """For pages: what its firing premises read when `symptoms` last changed, as in `hw_errors=99`."""
     tally: VoteTally | None = None
     """Left out while the votes agree and are merely too few."""
 

@@ -7,7 +7,7 @@ from functools import cache, cached_property
 from typing import Annotated, Literal, get_args
 
 import msgspec
-from msgspec import Meta, field
+from msgspec import UNSET, Meta, UnsetType, field
 from msgspec.structs import replace
 
 from galewatch.matchers import compiled
@@ -195,6 +195,9 @@ class Action(Declared, frozen=True, dict=True):
     """The step before it in a ladder."""
     verb: Name | None = None
     """What Kubernetes does for it. By default, its own name."""
+    runbook_url: Annotated[str, Meta(pattern=r"^https?://\S+(?!\n)$", max_length=1000)] | UnsetType = UNSET
+    severity: Literal["critical", "error", "warning", "info"] | UnsetType = UNSET
+    """Pages about it carry these two. Unless they are given they are not encoded, so 0.9.0 can read it."""
 
     @cached_property
     def target(self) -> Target:

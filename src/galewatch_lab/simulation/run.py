@@ -18,6 +18,7 @@ from galewatch_lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch_lab.simulation.episodes import run_episodes
 from galewatch_lab.simulation.healing import Healing, add_spares
 from galewatch_lab.simulation.holds import run_with_holds
+from galewatch_lab.simulation.incidents import run_with_incidents
 from galewatch_lab.simulation.joining import JoiningStage
 from galewatch_lab.simulation.log_stage import LogStage
 from galewatch_lab.simulation.nemesis import RECOVERY_S, Nemesis
@@ -59,6 +60,7 @@ class Scope(enum.StrEnum):
     EPISODES = "episodes"
     SITES = "sites"
     TEAMS = "teams"
+    INCIDENTS = "incidents"
 
 
 _LOG_STAGES = {Scope.LOG: LogStage, Scope.JOINING: JoiningStage, Scope.RETENTION: RetentionStage}
@@ -88,6 +90,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.EPISODES,
         Scope.SITES,
         Scope.TEAMS,
+        Scope.INCIDENTS,
     ):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
@@ -132,6 +135,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_with_sites(timeline)
         elif scope is Scope.TEAMS:
             entries = run_with_teams(timeline)
+        elif scope is Scope.INCIDENTS:
+            entries = run_with_incidents(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:

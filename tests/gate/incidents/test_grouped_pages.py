@@ -1,12 +1,14 @@
 """One failure makes one page, at just the receivers that its members' pages would have reached."""
 
+import msgspec
 from msgspec.structs import replace
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.incidents import IncidentState
 from galewatch.gate.state.leftovers import UNRECORDED
-from tests.gate.incidents.racks import RACKS, RackRig, host_entry
+from galewatch.policy.parse import parse_policy
+from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry
 
 A = RACKS["a"]
 INCIDENT, BUDGET = "incident 1", "rack_budget racks"
@@ -149,3 +151,25 @@ def test_the_standing_pages_of_an_earlier_release_are_neither_resolved_nor_sent_
     rig.gate.decider.review_all()  # An upgraded gate hears every status afresh.
     hand_over(rig)
     assert rig.incidents()[0].failing == 8 and rig.pages == standing
+
+
+def test_pages_carry_the_failing_values_the_runbook_and_the_highest_severity():
+    drain = b"drain: {target: host, runbook_url: 'https://wiki/drain', severity: info, when"
+    policy = POLICY.replace(b" drain: {target: host, when", b" " + drain)
+    rig = RackRig(policy.replace(b"restart: {target", b"restart: {severity: error, target"))
+    rig.record(records.SetMode("drain", "approve"))
+    rig.ail("probe", "b0")
+    fail(rig, *A)
+    facts = {"values": "hw_errors=50", "runbook_url": "https://wiki/drain", "severity": "info"}
+    for key in INCIDENT, BUDGET, *approvals(rig, "a0"):
+        assert facts.items() <= rig.pages[key].details.items()
+    rig.ail("unit_failed", "a7")
+    rig.run_all("refused")
+    rig.scrape(11)
+    assert rig.pages[INCIDENT].details["severity"] == "error"
+    assert rig.pages["failed replace s0"].details["values"] == "probe=50"
+
+
+def test_a_policy_with_no_runbook_or_severity_is_logged_as_the_last_release_reads_it():
+    encoded = msgspec.msgpack.encode(parse_policy(POLICY))
+    assert b"runbook_url" not in encoded and b"severity" not in encoded

@@ -15,6 +15,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.state.incident_views import IncidentsWanted
 from galewatch.gate.view.incidents import IncidentIndex
 from galewatch.log.entries import Kind
+from galewatch_lab.simulation.run import Scope, simulate
 from tests.gate.incidents.racks import HOSTS, POLICY, RACKS, RackRig, host_entry
 from tests.gate.layouts.test_layouts import Stop, check_layouts, sections_of
 
@@ -233,6 +234,12 @@ class Walk(RackRig):
 
     def restart(self):
         self.gate = Gate(self.gate.checkpoint())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_simulators_incidents_hold_with_real_replicas(seed):
+    outcome = simulate(Scope.INCIDENTS, seed)
+    assert outcome.failure is None and outcome.marks["a step was retried"]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -95,6 +95,7 @@ class Decider:
         self.reviews = TargetReviews(context, rules, lifecycle, self.excuses, self.proposer, pages)
         unremedied = Unremedied(context, rules, self.excuses, state.bad_deploys)
         need_pages = NeedPages(context, pages, unremedied, ItemTurns(context, rules))
+        pages.facts_of = need_pages.facts_of
         decisions = SlotDecisions(context, self.sequence)
         self.slots = Slots(context, rules, self._asks, lifecycle, decisions, need_pages, self.excuses)
         self.orders = Orders(context, lifecycle, endings)

@@ -1,5 +1,7 @@
 """Gathers all that a person should hear about one need."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from galewatch.gate.decider.cases import Case, Dismissed, Escalated
@@ -41,6 +43,21 @@ class NeedPages(Component):
         # A shadow is only recorded. Whatever holds it back, nothing real has run or been left undone.
         self._pages.give_for_need(need, [] if causes and self._targets.is_shadow(need) else causes)
         return replace(case, wake_at=soonest(self._clock.time, wake_at)) if wake_at < case.wake_at else case
+
+    def facts_of(self, need: Need) -> dict[str, str]:
+        """Returns the values by which a need fails, and its kind's runbook and severity, where it has any."""
+        if (action := self._actions.get(need.kind)) is None:
+            return {}
+        status = self._cases[need].status
+        values = "; ".join(
+            islice(dict.fromkeys(own.values for own in status.items.values() if own.values), 3)
+        )
+        facts = {
+            "values": status.values or values,
+            "runbook_url": action.runbook_url,
+            "severity": action.severity,
+        }
+        return {name: text for name, text in facts.items() if text}
 
     def has_any(self, need: Need) -> bool:
         """Tells whether the need has a page or a bad deploy that is still to be seen to."""

@@ -1,5 +1,6 @@
 """A decider's side of paging. It collects what its sources have to say, and knows nothing of the pages."""
 
+from collections.abc import Callable
 from typing import TypeVar, cast
 
 from galewatch.gate.records import role_of
@@ -28,20 +29,32 @@ class PageRequests:
             else:
                 self.of_targets[target_key(cast(Target, source.aspect), source.target)] = given
         self._changes: list[PageChange] = []
+        self.facts_of: Callable[[Need], dict[str, str]] = lambda _: {}
+        """Returns the details that every page about a need carries."""
 
     def give_for_need(self, need: Need, requests: list[PageRequest]) -> None:
         """Replaces all that a need has to say."""
         if (requests or need in self.of_needs) and _replace_keys(self.of_needs, need, requests):
+            requests = [self._with_facts(request, need) for request in requests]
             self._changes.append(PageChange(Source("need", *need), requests))
 
     def give_for_target(self, key: str, requests: list[PageRequest]) -> None:
         """Replaces all that a target's actions have to say."""
         if (requests or key in self.of_targets) and _replace_keys(self.of_targets, key, requests):
-            self._changes.append(PageChange(Source("target", *split_key(key)), requests))
+            of, target = split_key(key)
+            needs = (Need(request.key.kind or request.action_kind, target) for request in requests)
+            self._changes.append(
+                PageChange(Source("target", of, target), list(map(self._with_facts, requests, needs)))
+            )
 
     def notify(self, request: PageRequest) -> None:
         """Asks for a page about an event. Its key must name the target."""
-        self._changes.append(PageChange(None, [request]))
+        need = Need(request.key.kind, request.key.target)
+        self._changes.append(PageChange(None, [self._with_facts(request, need)]))
+
+    def _with_facts(self, request: PageRequest, need: Need) -> PageRequest:
+        facts = self.facts_of(need)
+        return request._replace(details=request.details | facts) if facts else request
 
     def take_changes(self) -> list[PageChange]:
         changes, self._changes = self._changes, []

@@ -127,6 +127,7 @@ def _status(found: Premises, was: NeedStatus = QUIET) -> NeedStatus:
         shows=shows,
         may_resume=symptom_checks.may_resume(found, shows),
         ailed_ts=symptom_checks.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
+        values=symptom_checks.failing_values(found, symptoms, was),
         repeats=tuple(redeploys.repeats(found)) if symptoms else (),
         repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms else (),
     )

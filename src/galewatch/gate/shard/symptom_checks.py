@@ -5,12 +5,13 @@ and then, at every need whose symptom fires.
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterator
 
 from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.premises import Premises
+from galewatch.evidence.premises import Premises, Symptoms
+from galewatch.gate.need_status import NeedStatus
 from galewatch.native.layouts import DEPTH, FIRES
 from galewatch.native.table import ConditionTable
 from galewatch.policy.schema import share_of
@@ -98,3 +99,38 @@ def _ailed_ts(table: ConditionTable, slot: int, variants: Container[tuple[int, i
                 newest = max(newest, ts)
         number = row["next"]
     return newest
+
+
+def failing_values(found: Premises, symptoms: Symptoms | None, told: NeedStatus) -> str:
+    """Returns `NeedStatus.values`. It reads them only for a status that is about to be told anyway."""
+    if symptoms is None or found.action.undoes:
+        return ""
+    if symptoms == told.symptoms:
+        return told.values
+    tables, conditions, values = found.observations.tables, found.observations.world.policy.conditions, []
+    for census in found.censuses:
+        if census.premise.state != "firing":
+            continue
+        name, witnesses = census.premise.condition, census.witnesses
+        own = None if found.variants is None else found.variants[name]
+        # Series are numbered differently in each layout, so all that have fired equally long are read.
+        first = {witness.series for witness in witnesses if witness.since == witnesses[0].since}
+        members = found.observations.world.policy.members(name)
+        for member, table in zip(members, tables.of_members(name), strict=True):
+            if read := [
+                value for series in first for value in _firing(table, tables.slots.item(series), own)
+            ]:
+                signal, sign = conditions[member].signal, table.rule.fires_sign
+                worst = max(value * sign for value in read) * sign
+                values.append(f"{signal} is silent" if table.rule.silent_for_s else f"{signal}={worst:.6g}")
+    return ", ".join(values)
+
+
+def _firing(table: ConditionTable, slot: int, variants: Container[tuple[int, int]] | None) -> Iterator[float]:
+    """Yields the newest value of each of a series' variants that fires."""
+    number = table.first_full_row(slot)
+    while number:
+        row = table.rows[number]
+        if row["flags"] & FIRES and (variants is None or (row["variant"], row["pod"]) in variants):
+            yield row["value"].item(-1)
+        number = row["next"]

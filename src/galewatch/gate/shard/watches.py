@@ -245,6 +245,7 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
             may_resume=not items and symptom_checks.may_resume(found, shows),
             items=items,
             ailed_ts=self._look(found, shows),
+            values="" if items else symptom_checks.failing_values(found, symptoms, self.told),
         )
 
     def _leavers_heard(self, found: Premises) -> float:

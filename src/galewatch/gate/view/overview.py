@@ -31,7 +31,7 @@ def overview(view: GateView, limit: int = sys.maxsize) -> Overview:
         departed=effects.first_departed(limit),
         effects=EffectCounts(+effects.by_kind, effects.shadows, effects.half_done, effects.departures),
         budgets=sorted(use for uses in view.budgets.values() for use in uses),
-        pages=list(view.memory.pages.listed.values()),
+        pages=[page for page in view.memory.pages.listed.values() if not page.goes_nowhere],
         incidents=view.incidents.show(IncidentsWanted(0, limit), view.memory.controls, view.clock.position),
         incident_totals=view.incidents.totals(),
     )

@@ -222,7 +222,11 @@ OPERATIONS = {
         "Have the agent take its last step on a target once more", incidents.RetryOrder, incidents.Covered
     ),
     "GET /v1/incidents": _read(
-        "Incidents, the open ones first", IncidentView, LINES, limit=("integer", "Only the first so many."), rack=("string", "Only this rack's.")
+        "Incidents, the open ones first",
+        IncidentView,
+        LINES,
+        limit=("integer", "Only the first so many."),
+        rack=("string", "Only this rack's."),
     ),
     "GET /v1/incidents/{id}": _read(
         "One incident, with its members", IncidentView, members=("integer", "0 leaves the members out.")

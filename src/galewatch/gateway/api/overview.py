@@ -52,7 +52,7 @@ class Counts(msgspec.Struct):
             shadows=seen.effects.shadows,
             half_done=seen.effects.half_done,
             departed=seen.effects.departed,
-            pages=sum(not page.goes_nowhere for page in seen.pages),
+            pages=len(seen.pages),
             open_slots=seen.open_slots,
             blocked=seen.blocked,
             silent_series=seen.silent_series,
@@ -122,9 +122,7 @@ async def get_overview(request: web.Request) -> web.Response:
     outages = dict.fromkeys(silent, "No answer from its gateway.") | outages
     seen = await backend.gates.ask_any(api.OVERVIEW, api.OverviewWanted(index, limit))
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
-    pages = sorted(
-        (page for page in seen.pages if not page.goes_nowhere), key=lambda page: (page.resolved, -page.number)
-    )
+    pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
     return json_response(
         OverviewView(
             version=backend.settings.version,

@@ -11,7 +11,7 @@ import { ago, clock, counted, joined, number } from "./words.js";
 const FIRST_ROWS = 3;
 const POLL_MS = 2000;
 
-const each = (counts, words) => Object.entries(counts).map(([name, count]) => `${number(count)} ${words} ${name}`);
+const each = (counts, words) => Object.entries(counts).map(([name, count]) => `${number(count)}\u00a0${words} ${name}`);
 const failing = (incident) => `${number(incident.failing)} of ${counted(incident.of, "host")} failing`;
 const fates = (incident) => [
   ...each(incident.acted_by_kind, "under"),

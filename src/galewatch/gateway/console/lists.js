@@ -88,7 +88,7 @@ export function Rack({ query }) {
   const holds = useShared().overview.controls.holds.filter(({ select }) => select?.some((one) => matchers.includes(one)));
   const { data: incidents = [] } = usePoll((read) => read("/v1/incidents", { rack: id, limit: 1 }), [id], POLL_MS);
   return html`<${Heading} over="Rack" title=${id}><${HoldButton} scope=${inRack(id)} name="every host in rack ${id}" /><//>
-    ${incidents.length > 0 && html`<${Card} id="incidents">${incidents.map(incidentRow)}<//>`}
+    ${incidents.length > 0 && html`<${Card} id=${incidents[0].closed ? "past" : "incidents"}>${incidents.map(incidentRow)}<//>`}
     ${holds.length > 0 && html`<${Card} id="holds">${holds.map(holdRow)}<//>`}
     <${Card} id="list" title="Hosts"><${GateRows} name="rack" query=${query} ifEmpty="No host is in this rack." /><//>`;
 }

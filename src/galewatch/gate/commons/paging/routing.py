@@ -14,6 +14,8 @@ from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import target_key
 
 _SORTS: dict[str, Target] = {of: of for of in TARGETS}
+_ALWAYS_ALONE = "unknown", "two_clusters"
+"""The topics for which no incident's page stands in. Neither goes away when the rack is mended."""
 _CULPRITS: dict[str, Target] = {"dependency": "service", "cycle": "service", "host": "host"}
 
 
@@ -94,7 +96,7 @@ class PageRouting:
 
     def incident_of(self, key: PageKey, source: Source | None = None, action_kind: str = "") -> int:
         """Returns the open incident whose page may stand in for what a source or an event says, or 0."""
-        if key.topic == "unknown":
+        if key.topic in _ALWAYS_ALONE:
             return 0
         match source:
             case None:
