@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.gate.decider.for_replicas import standings_of
 from galewatch.gate.view.effects import EffectIndex
 from galewatch.gate.view.overview import overview
 from tests.gate.commons.test_pools import HOSTS, Pools
@@ -23,6 +24,19 @@ def test_the_index_says_what_a_new_one_would(seed):
             assert kept == overview(view)
             view.effects, most = index, max(most, len(kept.in_force))
             assert sum(kept.effects.in_force.values()) == len(kept.in_force)
+    assert most
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_standings_that_were_worked_out_over_many_passes_are_the_present_ones(seed):
+    walk, most = ContendedWalk(seed), 0
+    for step in range(150):
+        walk.step()
+        view = walk.rig.gate.view
+        view.known_standings.refresh(step % 7)
+        if step % 10 == 9:
+            assert view.known_standings.take() == standings_of(view.targets, view.standings)
+            most = max(most, len(view.targets))
     assert most
 
 

@@ -12,6 +12,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NoReturn
 
@@ -89,6 +90,8 @@ class GateProcess:
         )
         self._files, self._suspects = Files(local_machine.data), Suspects(local_machine.data)
         self._files.make_folder()
+        self._storing = ThreadPoolExecutor(1, "storing")
+        """Files are written one at a time. A seal's would take all of the loop's threads to wait in."""
         self._index_files = Files(local_machine.data, index.FOLDER)
         self._repair = Repair(local_machine, self._files, self._log, GateClient(local_machine, self._log))
         self._hand_over = HandOver(local_machine, self._log, self._files, self._repair, self._set_back)
@@ -353,7 +356,7 @@ class GateProcess:
         if not files.is_name(file[0]):
             raise InvalidInput(f"{file[0]!r} cannot name a file of a seal")
         try:
-            await asyncio.to_thread(self._files.copy_in, *file)
+            await asyncio.get_running_loop().run_in_executor(self._storing, self._files.copy_in, *file)
         except OSError as error:
             raise Unavailable(f"{self._name} cannot store {file[0]}: {error}") from None
 

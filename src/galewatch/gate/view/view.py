@@ -21,6 +21,7 @@ from galewatch.gate.state.recent_answers import RecentAnswers
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.effects import EffectIndex
 from galewatch.gate.view.incidents import IncidentIndex
+from galewatch.gate.view.known_standings import KnownStandings
 from galewatch.gate.view.mirror import Mirror, decode_rows
 from galewatch.gate.view_changes import CaseQuestion, ViewChanges
 from galewatch.policy.topology import TARGETS
@@ -84,10 +85,13 @@ class GateView:
         if outcome.policy:
             self.kinds = Needs(outcome.policy, {of: {} for of in TARGETS})
             self.standings = Standings(self.targets, self.kinds, self.memory.controls)
+            self.known_standings = KnownStandings(self.standings)
             self.effects = EffectIndex(self.targets, self.kinds)
             state, pages = self.memory.incidents, self.memory.pages
             self.incidents = IncidentIndex(state, pages, self.targets, self.blockers, self.kinds)
             self.budgets.clear()  # The arbiter has counted them all again.
+        if outcome.ordered:
+            self.known_standings.forget()
         for seats in outcome.seats:
             seats.copy_to(self.roster)
         if outcome.answers:
@@ -117,6 +121,7 @@ class GateView:
         removed, put = self._mirror.follow(rows)
         self.effects.follow(removed.get("arbiter.targets", ()), states := put.get("arbiter.targets", {}))
         self.incidents.follow(removed, put)
+        self.known_standings.follow(removed.get("arbiter.targets", ()), states)
         for state in states.values():
             if (act := state.unfinished) and act != self.live.get(act.id):
                 self.live[act.id] = output.acts[act.id] = act
