@@ -81,7 +81,14 @@ def assert_view_is_true(gate):
 def recount(gate):
     """Returns a new commons that has counted every target afresh, and each decider's new proposer."""
     state, memory, summary = gate.coordinator.state, gate.memory, gate.parts[COMMONS].summary
-    commons = Commons(summary, memory.clock, memory.controls, dict(state.silent_hosts), dict(state.brakes))
+    commons = Commons(
+        summary,
+        memory.clock,
+        memory.controls,
+        dict(state.silent_hosts),
+        dict(state.brakes),
+        dict(state.wait_ends),
+    )
     proposers = [Proposer(decider.summary, decider.targets, memory.clock) for decider in gate.deciders]
     commons.rule([proposer.take_proposal(0) for proposer in proposers], 1)
     return commons, proposers

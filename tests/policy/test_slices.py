@@ -138,7 +138,7 @@ class Editor:
     def policy(self):
         """Signals come and go, and at times a host's action reads an instance's."""
         sample, fact = POLICY.signals["error_rate"], POLICY.signals["burn_in"]
-        signals = POLICY.signals | {"noted": replace(fact, of=self.rng.choice(SUBJECTS))}
+        signals = POLICY.signals | {"noted": replace(fact, about=self.rng.choice(SUBJECTS))}
         signals |= dict.fromkeys(self.names("extra", 6, 30), sample)
         if self.rng.random() < 0.25:
             signals["hw_errors"] = sample

@@ -68,6 +68,20 @@ BUGS = [
         {"self.holds.admit(briefing.held_members)": "pass"},
     ),
     Bug(
+        "take a site for well on samples from before its last action ended",
+        "waits",
+        "an action did not wait",
+        "gate/commons/waits.py",
+        {".healthy_from > self._last_ending(site)": ".healthy_from > -math.inf"},
+    ),
+    Bug(
+        "take a site for well on a run that newer samples have broken",
+        "waits",
+        "an action did not wait",
+        "gate/shard/site_health.py",
+        {"if is_in_a_run else -math.inf": "if True else -math.inf"},
+    ),
+    Bug(
         "let a stop replace a colleague's",
         "restraints",
         "the wrong stops stand",

@@ -27,6 +27,9 @@ from galewatch.policy.catalog import STRAY
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 from galewatch.policy.sites.names import UNNAMED
+from galewatch.policy.sites.replacing import as_patch
+from galewatch.policy.sites.stand_ins import site_signals, with_stand_ins
+from galewatch.policy.source_labels import SITE
 from galewatch.policy.world import World
 
 
@@ -41,6 +44,10 @@ class Backtest(Rehearsal):
         matches: Matches = NO_MATCHES,
         reasoner: ReasonerSettings = UNERRING,
     ) -> None:
+        if site_signals(policy):
+            items = as_patch(inventory).items().values()
+            sites = {item.labels.get(SITE, UNNAMED) for of_one_sort in items for item in of_one_sort}
+            inventory = with_stand_ins(inventory, sites | {UNNAMED})
         super().__init__(policy, inventory, start, reasoner)
         self._directory = directory_of(self._gate.world.topology)
         routes = routes_of(self._gate.world.topology, matches)

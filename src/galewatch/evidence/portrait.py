@@ -13,6 +13,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Symptoms, explaining_fact
 from galewatch.native.layouts import DEPTH, Records
 from galewatch.policy.schema import Clearing, Condition, Target, Threshold
+from galewatch.policy.sites.stand_ins import is_stand_in
 from galewatch.policy.world import Need
 
 SERIES_SHOWN_MAX = 64
@@ -73,13 +74,14 @@ class Portrait(msgspec.Struct, frozen=True):
 def portray(observations: Observations, of: Target, target: str) -> Portrait:
     """The inventory must have the target."""
     world, policy = observations.world, observations.world.policy
-    needs = world.needs_on(of, target)
+    is_site = of == "tenant" and is_stand_in(target)
+    needs = [] if is_site else world.needs_on(of, target)
     read = {premise.condition for need in needs for premise in policy.actions[need.kind].when}
-    subjects = (of, "instance") if of == "service" else (of,)
+    subjects = (of, "instance") if of == "service" else ("site",) if is_site else (of,)
     conditions = {
         name: _condition(observations, name, world.series_about(one.signal, of, target))
         for name, one in policy.conditions.items()
-        if name in read or policy.signals[one.signal].of in subjects
+        if name in read or policy.signals[one.signal].about in subjects
     }
     views = {need.kind: _need(observations, need) for need in needs}
     return Portrait(of, world.topology.labels_of(of, target), conditions, views)

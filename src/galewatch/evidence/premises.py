@@ -33,6 +33,7 @@ from galewatch.policy.items import (
     Item,
 )
 from galewatch.policy.schema import Action, Params, share_of
+from galewatch.policy.sites.stand_ins import is_stand_in
 from galewatch.policy.world import Need
 
 AGENT = "agent"
@@ -76,6 +77,8 @@ class Premises:
         self.is_selected = not self.action.select or self.action.selects(
             observations.world.topology.labels_of(self.action.target, need.target)
         )
+        if self.action.target == "tenant" and is_stand_in(need.target):
+            self.is_selected = False
 
     @property
     def censuses(self) -> list[Census]:

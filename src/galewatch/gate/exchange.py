@@ -90,6 +90,8 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     """The block will soon pass, so the replicas should have their votes ready."""
     is_fleet_wide: bool = False
     """The rule blocks every need of this kind, so one page covers them all."""
+    moved_at: float = -math.inf
+    """When its queue last moved on. `page_after_s` counts from then, if the need was blocked earlier."""
 
     def page(self, need: Need) -> PageRequest:
         if self.page_key is None:
@@ -117,6 +119,8 @@ class Share(msgspec.Struct, frozen=True, gc=False):
     pinned: tuple[tuple[str, str, bool], ...] = ()
     """Its places in pools that it has left. Each has a budget, a pool, and whether it is in the count
     that includes shadows. A real place is listed once for each count."""
+    awaited: tuple[str, str] | None = None
+    """The id and the kind of its unfinished action, if a `wait_for` rule counts that."""
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -130,6 +134,16 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
     asks: bytes = b""
     pinned: list[tuple[str, str, bool, int]] = []
     """Each place of `Share.pinned` that has come or gone, with 1 or -1."""
+    endings: list[tuple[str, str]] = []
+    """A `wait_for` rule and a site, for each action that the rule counts and that has ended there."""
+
+
+class Waited(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Says why a `wait_for` rule blocks a need."""
+
+    reason: str
+    last_ending: float
+    """The log time at which the last of the rule's actions at that site ended."""
 
 
 class Rulings(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -137,7 +151,7 @@ class Rulings(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     position: int
     rows: bytes = b""
-    words: list[str] = []
+    words: list[str | Waited] = []
     """The names and reasons that the rows refer to, which only the commons knows."""
     grants: int = 0
     """How many of the rows are grants, each of which has used a decision's number."""

@@ -1,10 +1,11 @@
 """What each shard tells the arbiter in a round, and how that adds up to what one whole shard would tell."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import chain
 from operator import itemgetter
-from typing import Any, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -45,6 +46,14 @@ class SilenceNews(msgspec.Struct, frozen=True):
     """Likewise of each heartbeat that has not come since an edit changed what it is."""
 
 
+class SiteHealth(NamedTuple):
+    """How a condition stands at one site."""
+
+    state: Literal["clear", "firing", "unknown"]
+    healthy_from: float = -math.inf
+    """If the newest samples of each of its series are a whole healthy run: the oldest of their dates."""
+
+
 class News(msgspec.Struct, array_like=True):
     """What has changed since the last news. Needs come in order, and no two shards speak of the same one."""
 
@@ -66,6 +75,8 @@ class News(msgspec.Struct, array_like=True):
     """For each `brake` rule that `has_host_pools`: how many hosts are not healthy, in each pool with any."""
     departures: dict[Need, list[Item]] = {}
     """The failing instances that have left the inventory, each as the item that names it."""
+    sites: dict[str, dict[str, SiteHealth]] = {}
+    """By the condition of each `wait_for` rule, and by site. Every step has it."""
 
 
 class SentNews(News):
@@ -92,6 +103,10 @@ def merged(news: Sequence[News]) -> News:
         _joined(one.tallies for one in news),
         {name: _totals(one.unwell[name] for one in news) for name in news[0].unwell},
         _in_order(one.departures for one in news),
+        {
+            name: {site: health for part in news for site, health in part.sites[name].items()}
+            for name in news[0].sites
+        },
     )
 
 

@@ -42,6 +42,7 @@ from galewatch.policy.label_names import Scrapers
 from galewatch.policy.readers import Readers, calm_values
 from galewatch.policy.schema import Policy, Signal
 from galewatch.policy.sites.names import UNNAMED, entry_at, prefix_of
+from galewatch.policy.sites.stand_ins import STAND_IN
 
 PLACED_BYTES_MAX = 256 << 20
 UNPLACED_BYTES_MAX = 32 << 20
@@ -525,12 +526,14 @@ class SeriesReader:
         candidates = self._candidates(declared, naming, of_point, site) if declared.role == "fact" else {}
         named, reading = NOBODY, site.subjects.reading(naming, of_point)
         reading.ts = record.ts
-        dispute = site.resolver.judge(declared.of, reading, of_point)
+        dispute = None if declared.is_of_site else site.resolver.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
         if dispute:
             flags, version = flags | DISPUTED, _NEVER
-        else:
+        elif not declared.is_of_site:
             named, reading = site.subjects.read(declared.of, reading, of_point)
+        elif not (declared.query and record.text):  # The event that ends an answer must have no subject.
+            named = None, None, STAND_IN, None
         subjects = [(named, reading, flags)] if any(named) else []
         for other, its_reading in candidates.items():
             if other != named:

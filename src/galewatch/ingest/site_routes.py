@@ -4,6 +4,7 @@ A series that fits no one site is filed under a description in brackets, such as
 such a name, so the series is unmatched, and `galewatch status` shows why.
 """
 
+import json
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -17,8 +18,13 @@ from galewatch.ingest.site_match import Match, fits, is_foreign
 from galewatch.matchers import compiled
 from galewatch.native.events import lack_prefixes, with_prefix
 from galewatch.policy.sites.names import UNNAMED, prefix_of, site_of
+from galewatch.policy.sites.stand_ins import STAND_IN
 
 NO_SITE = "(no site)"
+
+
+def _spellings(name: str) -> set[bytes]:
+    return {json.dumps(name, ensure_ascii=is_escaped).encode() for is_escaped in (True, False)}
 
 
 class SiteRoutes:
@@ -62,13 +68,19 @@ class SiteRoutes:
         return prefix_of(site) + name
 
     def rows_of_lines(self, index: SeriesIndex, body: bytes, addressed: str | None) -> Rows:
-        """Plain lines have no labels, so all are of one site, and they need not be decoded."""
-        if addressed:
-            if (prefixed := with_prefix(HASHER, body, prefix_of(addressed).encode())) is not None:
-                return index.rows_of_lines(prefixed)
-        elif lack_prefixes(HASHER, body, self._hashed_names):
-            return index.rows_of_lines(body)
-        self.give_whole_ids(events := parse_lines(body), addressed)
+        """Plain lines have no labels, so all are of one site. They need not be decoded, unless one may be
+        about the site itself."""
+        of_sites = index.routing.of_sites
+        if not any(spelling in body for name in of_sites for spelling in _spellings(name)):
+            if addressed:
+                if (prefixed := with_prefix(HASHER, body, prefix_of(addressed).encode())) is not None:
+                    return index.rows_of_lines(prefixed)
+            elif not self.named or lack_prefixes(HASHER, body, self._hashed_names):
+                return index.rows_of_lines(body)
+        for event in (events := parse_lines(body)):
+            if event.signal in of_sites:
+                event.tenant = STAND_IN
+        self.give_whole_ids(events, addressed)
         return index.rows(events)
 
     def give_whole_ids(self, events: Iterable[Event], addressed: str | None) -> None:

@@ -29,13 +29,15 @@ enum { OPEN, CLOSED, CLOSED_UNTIL_PRESSED };
 typedef struct { int64_t ticket, kind, slot, rule, flags; } WaiterRow;
 typedef struct { int64_t ticket, kind, slot, want, flags, delay, earlier_rule, another_count, another[]; } AskRow;
 typedef struct { int64_t kind, slot, verdict, rule, cause, first, second; } Ruling;
-typedef struct { int64_t barrier, number; } Mention;  // A barrier and a pool, or NONE and a service.
+// A rule's type and operand, and the pool or the service that it is about. `used` is only for a budget.
+typedef struct { int64_t type, operand, number, used; } Mention;
 
 // The tables that Python compiles from a policy.
 
 enum { BARRIER, BUDGET, EXCLUSIVE, KEEP };
 typedef struct { int64_t sort, first_rule, rule_count, takes_out, unfinished; } Kind;
-typedef struct { int64_t type, operand, grouping, spares_people; } Rule;
+enum { SPARES_NOBODY, SPARES_PEOPLE, SPARES_ALL };  // An action that a budget spares still takes its place there.
+typedef struct { int64_t type, operand, grouping, spares, is_explained; } Rule;
 typedef struct { int64_t grouping, floor, at_least, divisor, numerator, denominator; } Budget;
 
 typedef struct { char *bytes; int64_t size, capacity; } Buffer;

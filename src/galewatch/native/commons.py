@@ -3,7 +3,7 @@
 Python compiles a policy into tables of kinds, rules and budgets. The C then only counts and compares:
 
 - A *grouping* divides one sort of target into numbered pools. The first three are the whole sorts.
-- A *budget* has a count of places and a limit in each pool of its grouping.
+- A *budget* has a count of places and a limit in each pool of its grouping. A `wait_for` rule is one too.
 - A *barrier* is open or closed in each pool, as Python sets it. Brakes and an unread source are barriers.
 - `exclusive` and `keep` compare counts that are kept for each service.
 
@@ -15,8 +15,8 @@ Python compiles a policy into tables of kinds, rules and budgets. The C then onl
 | ruling | int64 | kind, slot, verdict, rule, cause, first, second                                          |
 
 A rule is numbered among its kind's. An ask lists the budgets in which it needs another place. A grant has its
-decision's number in `first`. A full budget has its use and its limit there, and any other block has the index
-of a mention.
+decision's number in `first`. A block by a rule that `is_explained` has the index of a mention there. Any
+other is a budget's, and has its use and its limit.
 """
 
 import ctypes
@@ -37,11 +37,13 @@ FULL, OUT_OF_TURN, SHORT, NOT_CONFIRMED, NOT_SURE = range(5)
 IS_SHADOW, BY_PERSON, HAS_TURN, NEEDS_ANOTHER, IS_OUT_OF_TURN, IS_OPEN, IS_CALLED, LEAVES = (
     1 << bit for bit in range(8)
 )
+SPARES_NOBODY, SPARES_PEOPLE, SPARES_ALL = range(3)
+"""An action that a budget spares still takes its place there."""
 OPEN, CLOSED, CLOSED_UNTIL_PRESSED = range(3)
 """The last is closed too. The first of the agent's needs to meet it is reported, and makes it `CLOSED`."""
 
 WAITER_ROW, ASK_ROW, RULING_ROW = struct.Struct("5q"), struct.Struct("8q"), struct.Struct("7q")
-_MENTION, _USE = struct.Struct("2q"), struct.Struct("4q")
+_MENTION = _USE = struct.Struct("4q")
 
 
 class KindRow(NamedTuple):
@@ -58,7 +60,9 @@ class RuleRow(NamedTuple):
     operand: int
     """The barrier, the budget, the rival's `KindRow.unfinished`, or how many hosts to keep."""
     grouping: int = 0
-    spares_people: bool = False
+    spares: int = SPARES_NOBODY
+    is_explained: bool = True
+    """Its blocks come with a mention, for Python to word."""
 
 
 class BudgetRow(NamedTuple):
@@ -75,8 +79,8 @@ class BudgetRow(NamedTuple):
 
 class Reply(NamedTuple):
     rulings: bytes
-    mentions: list[tuple[int, int]]
-    """Each is a barrier and a pool, or `NONE` and a service's slot."""
+    mentions: list[tuple[int, int, int, int]]
+    """Each has a rule's type and operand, the pool or the service's slot, and a budget's places in use."""
     grants: int
 
 
@@ -171,7 +175,7 @@ class Counts:
         return replies
 
     def pressed(self) -> Iterator[tuple[int, ...]]:
-        """Yields the barrier and the pool of each `CLOSED_UNTIL_PRESSED` that the last exchange met."""
+        """Yields a mention of each `CLOSED_UNTIL_PRESSED` that the last exchange met."""
         return _rows_in(_pressed(self._handle), _MENTION)
 
     def take_uses(self) -> Iterator[tuple[int, ...]]:

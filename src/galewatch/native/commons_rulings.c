@@ -22,15 +22,20 @@ static bool needs_another(const AskRow *ask, int64_t budget) {
     return false;
 }
 
+static bool is_spared(const Rule *rule, const AskRow *ask) {
+    return rule->spares == SPARES_ALL || (rule->spares == SPARES_PEOPLE && ask->flags & BY_PERSON);
+}
+
 // Returns whether the rule of this number blocks the ask, and if so fills in the ruling.
 static bool blocks(Commons *commons, const AskRow *ask, const Subject *subject, int64_t number, Ruling *ruling) {
     const Rule *rule = rule_of(commons, ask->kind, number);
     int32_t first = 0, second = 0, cause = FULL;
+    if (is_spared(rule, ask)) return false;
     if (rule->type == BARRIER) {
         int32_t *state = &barrier_for(commons, rule, subject->slot)->state;
-        if (*state == OPEN || (rule->spares_people && ask->flags & BY_PERSON)) return false;
+        if (*state == OPEN) return false;
         first = pool_of(commons, rule->grouping, subject->slot);
-        if (*state == CLOSED_UNTIL_PRESSED) *state = CLOSED, *APPEND(Mention, commons->pressed) = (Mention){rule->operand, first};
+        if (*state == CLOSED_UNTIL_PRESSED) *state = CLOSED, *APPEND(Mention, commons->pressed) = (Mention){BARRIER, rule->operand, first, 0};
     } else if (rule->type == BUDGET) {
         Room room = room_in(commons, rule, subject, needs_another(ask, rule->operand));
         if ((first = room.used) < (second = room.limit)) return false;
@@ -48,7 +53,7 @@ static Ruling judge(Commons *commons, const AskRow *ask, const Subject *subject)
     while (number < count && !blocks(commons, ask, subject, number, &ruling)) number++;
     for (number = 0; ruling.verdict == CLEAR && ask->flags & HAS_TURN && number < count; number++) {
         const Rule *rule = rule_of(commons, ask->kind, number);
-        if (rule->type != BUDGET) continue;
+        if (rule->type != BUDGET || is_spared(rule, ask)) continue;
         Room room = room_in(commons, rule, subject, needs_another(ask, rule->operand));
         if (room.used + room.queue->ahead >= room.limit)
             ruling = (Ruling){ask->kind, ask->slot, BLOCKED, number, OUT_OF_TURN, room.used, room.limit};
@@ -82,8 +87,10 @@ static void grant(Commons *commons, const AskRow *ask, const Subject *subject) {
 static void tell(Commons *commons, int32_t decider, Ruling ruling) {
     Reply *reply = ITEM(Reply, commons->replies, decider);
     const Rule *rule = ruling.verdict == BLOCKED ? rule_of(commons, ruling.kind, ruling.rule) : NULL;
-    if (rule && rule->type != BUDGET) {
-        Mention mention = {rule->type == BARRIER ? rule->operand : NONE, ruling.first};
+    if (rule && rule->is_explained) {
+        bool is_budget = rule->type == BUDGET;
+        int64_t number = is_budget ? pool_of(commons, rule->grouping, (int32_t)ruling.slot) : ruling.first;
+        Mention mention = {rule->type, rule->operand, number, is_budget ? ruling.first : 0};
         ruling.first = COUNT(Mention, reply->mentions), *APPEND(Mention, reply->mentions) = mention;
     }
     reply->grants += ruling.verdict == GRANTED;
@@ -110,7 +117,7 @@ static bool answer(Commons *commons, const AskRow *ask, int32_t decider) {
     // One that has waited holds its room from now on, though its decider says so only in the next proposal.
     for (int64_t number = 0; number < count; number++) {
         const Rule *rule = rule_of(commons, ask->kind, number);
-        if (rule->type != BUDGET) continue;
+        if (rule->type != BUDGET || is_spared(rule, ask)) continue;
         Room room = room_in(commons, rule, &subject, needs_another(ask, rule->operand));
         room.queue->ahead += ask->flags & HAS_TURN && ask->ticket < INT64_MAX;
         if (ask->delay) {
@@ -127,7 +134,7 @@ static bool answer(Commons *commons, const AskRow *ask, int32_t decider) {
 // Returns its room in a budget in whose queue it stands. An open slot stands in all of its kind's.
 static Room room_waited_for(Commons *commons, const Waiter *waiter, const Subject *subject, int64_t number) {
     const Rule *rule = rule_of(commons, waiter->kind, number);
-    if (rule->type != BUDGET || !(number == waiter->rule || waiter->flags & IS_OPEN)) return (Room){0, 0, NULL, NULL};
+    if (rule->type != BUDGET || rule->spares == SPARES_ALL || !(number == waiter->rule || waiter->flags & IS_OPEN)) return (Room){0, 0, NULL, NULL};
     return room_in(commons, rule, subject, number == waiter->rule && waiter->flags & NEEDS_ANOTHER);
 }
 

@@ -28,6 +28,7 @@ from galewatch.policy.schema import (
     Premise,
     Rule,
     Signal,
+    WaitFor,
     Window,
     inexact,
 )
@@ -274,6 +275,8 @@ def _unreadable_names(policy: Policy) -> Iterator[tuple[str, str, str]]:
 
 def _signal_problems(policy: Policy, signal: Signal) -> Problems:
     sources = [field for field in ("rate_s", "pattern", "query") if getattr(signal, field) is not None]
+    if signal.is_of_site and signal.role != "sample":
+        yield "role", "a signal of a site has only samples"
     if len(sources) > 1:
         yield sources[1], f"it cannot go with {sources[0]}: give only one of rate_s, pattern and query"
     if sources and signal.role != "sample":
@@ -314,6 +317,7 @@ def _problems(policy: Policy) -> Problems:
     for name, signal in policy.signals.items():
         for place, cause in _signal_problems(policy, signal):
             yield f"signals.{name}.{place}", cause
+    yield from _shared_metric_problems(policy)
     for name, condition in sorted(policy.conditions.items(), key=lambda named: bool(named[1].any)):
         for place, cause in (_union_problems if condition.any else _condition_problems)(policy, condition):
             yield f"conditions.{name}.{place}", cause
@@ -325,13 +329,24 @@ def _problems(policy: Policy) -> Problems:
             yield f"rules.{name}.{place}", cause
 
 
+def _shared_metric_problems(policy: Policy) -> Problems:
+    """An event has one field for its tenant, and a signal of a site needs that for its stand-in."""
+    signals = [(name, signal) for name, signal in policy.signals.items() if not signal.query]
+    of_tenants = {signal.metric or name: name for name, signal in signals if signal.about == "tenant"}
+    for name, signal in signals:
+        if signal.is_of_site and (other := of_tenants.get(signal.metric or name)):
+            yield f"signals.{name}", f"{other} reads the same metric for tenants, so make this one a `query`"
+
+
 def _union_problems(policy: Policy, condition: Condition) -> Problems:
     for number, name in enumerate(condition.any):
         if (member := policy.conditions.get(name)) is None:
             yield f"any[{number}]", f"{name!r} is not declared under conditions"
         elif member.any:
             yield f"any[{number}]", f"{name} has `any` itself, so list its members here"
-        elif (of := policy.signals[member.signal].of) != (firsts := policy.signals[condition.signal].of):
+        elif (of := policy.signals[member.signal].about) != (
+            firsts := policy.signals[condition.signal].about
+        ):
             yield f"any[{number}]", f"{name} is about a {of}, and {condition.any[0]} about a {firsts}"
 
 
@@ -340,7 +355,9 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
     if signal is None or signal.role != "sample":
         yield "signal", f"{condition.signal!r} is not declared under signals with the role sample"
     elif condition.reset_by_deploy and signal.of not in ("instance", "service"):
-        yield "reset_by_deploy", f"a deploy cannot reset a signal of a {signal.of}"
+        yield "reset_by_deploy", f"a deploy cannot reset a signal of a {signal.about}"
+    elif condition.silent_for_s and signal.is_of_site:
+        yield "silent_for_s", "a silent site is unknown, which `wait_for` already waits for"
     if condition.silent_for_s:
         return
     if condition.out_of is not None and condition.for_s:
@@ -381,7 +398,7 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
     for number, premise in enumerate(action.when):
         if premise.condition not in policy.conditions:
             yield f"when[{number}]", f"{premise.condition!r} is not declared under conditions"
-        subject = policy.signals[policy.conditions[premise.condition].signal].of
+        subject = policy.signals[policy.conditions[premise.condition].signal].about
         if subject != action.target and (subject != "instance" or action.target == "tenant"):
             yield f"when[{number}]", f"{premise.condition} is about a {subject}, not a {action.target}"
         if action.reverts_deploy_within_s and policy.conditions[premise.condition].any:
@@ -502,9 +519,26 @@ def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[s
         )
 
 
+def _wait_problems(policy: Policy, rule: WaitFor) -> Problems:
+    first = policy.actions[rule.actions[0]]
+    for kind in rule.actions:
+        if (action := policy.actions[kind]).undoes:
+            yield "actions", f"{kind} is an undo, which never waits. List {action.undoes}, and it counts too"
+        if action.target != first.target:
+            cause = f"{kind} is taken on a {action.target}, and {rule.actions[0]} on a {first.target}"
+            yield "actions", f"{cause}, and one rule can count only one type of target"
+
+
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
-    if isinstance(rule, Brake) and rule.condition not in policy.conditions:
-        yield "condition", f"{rule.condition!r} is not declared under conditions"
+    if isinstance(rule, Brake | WaitFor):
+        if rule.condition not in policy.conditions:
+            yield "condition", f"{rule.condition!r} is not declared under conditions"
+        about = policy.signals[policy.conditions[rule.condition].signal].about
+        if isinstance(rule, Brake) and about == "site":
+            yield "condition", f"{rule.condition} is about a site, which only `wait_for` can read"
+        if isinstance(rule, WaitFor) and about != "site":
+            advice = "sum it up in a signal with `of: site` and a `query`"
+            yield "condition", f"{rule.condition} is about a {about}, and not a site: {advice}"
     if isinstance(rule, Brake | Budget) and rule.per == PerLabel("rack"):
         yield "per", "write `per: rack` for racks"
     if isinstance(rule, Brake) and rule.per == "rack":
@@ -519,6 +553,8 @@ def _rule_problems(policy: Policy, rule: Rule) -> Problems:
         for kind in rule.actions or ():
             if kind not in policy.actions:
                 yield "actions", f"{kind!r} is not declared under actions"
+        if isinstance(rule, WaitFor):
+            yield from _wait_problems(policy, rule)
     else:
         if rule.action not in policy.actions:
             yield "action", f"{rule.action!r} is not declared under actions"

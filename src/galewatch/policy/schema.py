@@ -54,8 +54,8 @@ class Declared(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class Signal(Declared, frozen=True):
-    of: Subject
+class Signal(Declared, frozen=True, dict=True):
+    about: Subject | Literal["site"] = field(name="of")
     role: Literal["sample", "fact", "deploy"] = "sample"
     metric: Name | None = None
     """The name that is sent. By default it is the signal's own."""
@@ -71,6 +71,15 @@ class Signal(Declared, frozen=True):
     every_s: Annotated[float, Meta(ge=1, le=SECONDS_MAX)] | None = None
     split_by: tuple[str, ...] = ()
     """Never in a file. For a pattern: the labels that parameters name, which alone tell its series apart."""
+
+    @cached_property
+    def of(self) -> Subject:
+        """The sort of subject that has its series. A site's are its stand-in's: see `sites/stand_ins.py`."""
+        return "tenant" if self.about == "site" else self.about
+
+    @property
+    def is_of_site(self) -> bool:
+        return self.about == "site"
 
     @property
     def window_s(self) -> float:
@@ -300,7 +309,16 @@ class Brake(Declared, frozen=True, omit_defaults=True, tag="brake"):
     """Each such pool of subjects is judged by itself, and blocks only its own targets."""
 
 
-Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window
+class WaitFor(Declared, frozen=True, tag="wait_for"):
+    actions: Kinds
+    """At each site the agent takes only one of these at a time."""
+    condition: str
+    """It is on a signal `of: site`, and must be healthy again before the next."""
+    pages_after_s: Span = 3600.0
+    """A need pages once it has waited this long, with none of the actions ending at its site."""
+
+
+Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window | WaitFor
 
 
 class Labels(Declared, frozen=True):
@@ -347,6 +365,11 @@ def bears_on(rule: Rule, kind: str, rules: Iterable[Rule]) -> bool:
     if isinstance(rule, Keep):
         return kind == rule.action
     return rule.actions is None or kind in rule.actions
+
+
+def awaited_kinds(rule: WaitFor, policy: "Policy") -> set[str]:
+    """Returns the kinds whose ends the rule waits for, which are its own and their undos."""
+    return {*rule.actions, *filter(None, map(policy.undo_of, rule.actions))}
 
 
 class Policy(Declared, frozen=True):

@@ -35,6 +35,7 @@ from galewatch_lab.simulation.system_stage import SystemStage, system_stage
 from galewatch_lab.simulation.teams import run_with_teams
 from galewatch_lab.simulation.timeline import Broken, Timeline
 from galewatch_lab.simulation.upgrades import Upgrades
+from galewatch_lab.simulation.waits import run_with_waits
 
 _LAST_STORM_S = 5.0
 
@@ -61,6 +62,7 @@ class Scope(enum.StrEnum):
     SITES = "sites"
     TEAMS = "teams"
     INCIDENTS = "incidents"
+    WAITS = "waits"
 
 
 _LOG_STAGES = {Scope.LOG: LogStage, Scope.JOINING: JoiningStage, Scope.RETENTION: RetentionStage}
@@ -91,6 +93,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.SITES,
         Scope.TEAMS,
         Scope.INCIDENTS,
+        Scope.WAITS,
     ):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
@@ -137,6 +140,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_with_teams(timeline)
         elif scope is Scope.INCIDENTS:
             entries = run_with_incidents(timeline)
+        elif scope is Scope.WAITS:
+            entries = run_with_waits(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:

@@ -43,7 +43,7 @@ class Layout:
 
     def __init__(self, walk, deciders):
         self._walk = walk
-        self.commons = Commons(walk.summary, walk.clock, Controls(), dict.fromkeys(walk.silent), {})
+        self.commons = Commons(walk.summary, walk.clock, Controls(), dict.fromkeys(walk.silent), {}, {})
         self._states = [{} for _ in range(deciders)]
         for key, state in walk.states.items():
             self._states[self._number(key)][key] = state

@@ -25,6 +25,7 @@ from galewatch.policy.schema import Policy, Signal
 from galewatch.policy.sites.names import prefix_of
 from galewatch.policy.sites.patches import check_patch, with_site_labels
 from galewatch.policy.sites.replacing import as_inventory, as_patch
+from galewatch.policy.sites.stand_ins import STAND_IN
 from galewatch.policy.source_labels import SHOWN_SITE
 from galewatch.times import duration_s
 
@@ -148,7 +149,7 @@ def read_story(file: Path) -> Story:
         raise InvalidInput(f"results: the policy has no kind of action {min(unknown)!r}")
     given = {series.signal for series in fields.series}
     plain = {
-        name: Signal(signal.of, signal.role) for name, signal in declared.signals.items() if name in given
+        name: Signal(signal.about, signal.role) for name, signal in declared.signals.items() if name in given
     }
     scrape_s = declared.scrape_interval_s or interval_s
     policy = replace(declared, signals=declared.signals | plain, scrape_interval_s=scrape_s)
@@ -218,7 +219,9 @@ def _signal_values(series: _Series, policy: Policy) -> SignalValues:
         raise InvalidInput("give `signal`, with its subject, or `series`")
     if (signal := policy.signals.get(series.signal)) is None:
         raise InvalidInput(f"the policy has no signal {series.signal!r}")
-    names = series.service, series.host, series.tenant
+    if signal.is_of_site and (series.service or series.host or series.tenant):
+        raise InvalidInput(f"{series.signal} is about a site, so give it no subject but `site`")
+    names = series.service, series.host, STAND_IN if signal.is_of_site else series.tenant
     service, host, tenant = (name and prefix_of(series.site) + name for name in names)
     event = Event(0.0, series.signal, service, host, tenant, instance=series.instance)
     event.labels = dict(sorted(series.labels.items())) if series.labels else None

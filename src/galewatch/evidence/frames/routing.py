@@ -47,6 +47,13 @@ class SignalRouting:
             (name for name, one in signals.items() if one.metric or one.where or one.pattern or one.query),
         )
         """The names whose events `copies` must see. Any other goes to the signal of that name alone."""
+        of_sites = {
+            signal.metric or name
+            for name, signal in signals.items()
+            if signal.is_of_site and not signal.query
+        }
+        self.of_sites = of_sites.union(name for name, renamed in self._renamed.items() if renamed in of_sites)
+        """The names of the events that a signal of a site may read. They need its stand-in for a tenant."""
         self._rates = {name for name, signal in signals.items() if signal.rate_s}
         self._is_rate = np.array([False, *(block.signal in self._rates for block in catalog.blocks)])
         self._has_meters = any(signal.window_s for signal in signals.values())

@@ -2,7 +2,8 @@
 
 In each exchange it applies the changed shares and waiters. It then rules on claims, on the needs that have
 tickets, and on new needs, in an order that does not depend on how targets are shared among deciders. A grant
-counts at once. Its only stored state is the brakes' and the silent hosts.
+counts at once. Its only stored state is the brakes', the silent hosts, and when the actions that `wait_for`
+rules count last ended.
 """
 
 from array import array
@@ -10,14 +11,16 @@ from collections.abc import Mapping, Sequence
 
 from galewatch.gate.commons.brakes import Braking, PoolBrakes, rule_of_key
 from galewatch.gate.commons.pools import Pools
-from galewatch.gate.exchange import Proposal, Rulings
+from galewatch.gate.commons.waits import SiteWaits
+from galewatch.gate.exchange import Proposal, Rulings, Waited
 from galewatch.gate.messages import InstancesMoved
+from galewatch.gate.news import SiteHealth
 from galewatch.gate.output import BudgetUse
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.rule_tables import Barrier, RuleTables
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.native.commons import CLOSED, NONE, OPEN, Counts
+from galewatch.native.commons import BARRIER, BUDGET, CLOSED, OPEN, Counts
 from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
 from galewatch.policy.pools import pool_label, scope_of
 from galewatch.policy.schema import Brake, Target
@@ -38,6 +41,7 @@ class Commons:
         controls: Controls,
         silent_hosts: dict[str, None],
         brakes: dict[str, Braking],
+        wait_ends: dict[str, float],
     ) -> None:
         self._fleet, self._clock, self._controls = summary.fleet, clock, controls
         self._tables = tables = RuleTables(summary)
@@ -58,11 +62,12 @@ class Commons:
         }
         for key in [key for key in brakes if rule_of_key(key) not in self._brakes]:
             del brakes[key]
+        self._waits = {name: SiteWaits(name, rule, clock, wait_ends) for name, rule in tables.waits.items()}
         self._barrier_numbers = {barrier: number for number, barrier in enumerate(tables.barriers)}
         self._reasons: dict[Barrier, dict[str, str]] = {b: {} for b in tables.barriers if b.type != "brake"}
         """For each doubt and for the source: why it is closed, in each pool where it is."""
         self._are_doubts_stale = self._has_news = True
-        self._budgets = list(tables.budgets.items())
+        self._budget_names = list(tables.budget_numbers)
         self._uses: dict[str, dict[str, BudgetUse]] = {}
         """By scope and budget, as they were last told."""
         for of in self._fleet.targets:
@@ -108,6 +113,11 @@ class Commons:
         for name, by_pool in counts.items():
             self._brakes[name].hear(by_pool, unwell.get(name, {}))
 
+    def hear_sites(self, health: Mapping[str, Mapping[str, SiteHealth]]) -> None:
+        """Takes a round's `News.sites`."""
+        for wait in self._waits.values():
+            wait.hear(health)
+
     def hear_silent_hosts(self, silent: set[str]) -> None:
         changed = sorted(silent ^ self._silent_hosts.keys())
         for host in changed:
@@ -139,6 +149,24 @@ class Commons:
             self._set_barrier(barrier, pool, CLOSED if pool in reasons else OPEN)
         self._reasons[barrier] = reasons
 
+    def _update_waits(self, proposals: Sequence[Proposal]) -> None:
+        """Call it before `_update_barriers`, which takes the new pools."""
+        for name, site in sorted(ending for proposal in proposals for ending in proposal.endings):
+            self._waits[name].note_ending(site)
+        for wait in self._waits.values():
+            for site in wait.changed:
+                self._pools.number(SITE, site)
+        for name, wait in self._waits.items():
+            wait.changed.update(pool for label, pool in self._pools.new if label == SITE)
+            for site, change in wait.take_changes():
+                for with_shadows in False, True:
+                    self._add_places(name, site, with_shadows, change)
+
+    def _add_places(self, name: str, pool: str, with_shadows: bool, change: int) -> None:
+        label = SITE if name in self._waits else pool_label(self._tables.budgets[name])
+        number, self._has_news = self._pools.number(label, pool), True
+        self._counts.add_places(self._tables.budget_numbers[name], number, with_shadows, change)
+
     def _update_barriers(self) -> None:
         new_pools, self._pools.new = self._pools.new, []
         for name, brake in self._brakes.items():
@@ -161,13 +189,14 @@ class Commons:
 
     def rule(self, proposals: Sequence[Proposal], first_number: int) -> list[Rulings]:
         """Answers each decider's proposal. The grants are numbered from `first_number` on."""
+        if self._waits:
+            self._update_waits(proposals)
         self._update_barriers()
         if not (self._has_news or any(p.shares or p.waiters or p.asks or p.pinned for p in proposals)):
             return [Rulings(proposal.position) for proposal in proposals]
         for proposal in proposals:
-            for name, pool, with_shadows, change in proposal.pinned:
-                number = self._pools.number(pool_label(self._tables.budgets[name]), pool)
-                self._counts.add_places(self._tables.budget_numbers[name], number, with_shadows, change)
+            for place in proposal.pinned:
+                self._add_places(*place)
         fleet = self._fleet
         replies = self._counts.rule(
             b"".join([proposal.shares for proposal in proposals]),
@@ -179,7 +208,7 @@ class Commons:
             CALLED_MAX,
         )
         self._has_news = any(reply.rulings for reply in replies)
-        for number, pool_number in self._counts.pressed() if self._brakes else ():
+        for _, number, pool_number, _ in self._counts.pressed() if self._brakes else ():
             brake = self._brakes[self._tables.barriers[number].name]
             brake.press(self._pools.names[brake.label][pool_number])
         return [
@@ -187,10 +216,13 @@ class Commons:
             for proposal, reply in zip(proposals, replies, strict=True)
         ]
 
-    def _word(self, barrier_number: int, number: int) -> str:
-        if barrier_number == NONE:
+    def _word(self, rule_type: int, operand: int, number: int, used: int) -> str | Waited:
+        """Words one of `Reply.mentions`."""
+        if rule_type == BUDGET:
+            return self._waits[self._budget_names[operand]].explain(self._pools.names[SITE][number], used)
+        if rule_type != BARRIER:
             return self._fleet.name_at("service", number)
-        barrier = self._tables.barriers[barrier_number]
+        barrier = self._tables.barriers[operand]
         pool = self._pools.names[self._label_of(barrier)][number]
         return (
             self._brakes[barrier.name].reason(pool)
@@ -202,7 +234,8 @@ class Commons:
         """Returns all the budgets in use in each scope where one has changed since the last call."""
         changed = set[str]()
         for number, pool, used, limit in self._counts.take_uses():
-            name, rule = self._budgets[number]
+            if (rule := self._tables.budgets.get(name := self._budget_names[number])) is None:
+                continue
             scope = scope_of(rule, self._pools.names[pool_label(rule)][pool])
             if used:
                 use, uses = BudgetUse(name, scope, used, limit), self._uses.setdefault(scope, {})

@@ -47,6 +47,8 @@ class CommonsState(msgspec.Struct):
     silent_hosts: dict[str, None] = {}
     outages: OutageState = msgspec.field(default_factory=OutageState)
     silent_series: int = 0
+    wait_ends: dict[str, float] = {}
+    """See `waits.py`."""
 
 
 class Coordinator:

@@ -1,7 +1,7 @@
 """What only the dealer knows of sites, since it has the whole inventory."""
 
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, filterfalse
 
 import msgspec
 import numpy as np
@@ -10,6 +10,7 @@ from galewatch.gate.api import SiteSizes
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import UNNAMED, prefix_of
+from galewatch.policy.sites.stand_ins import is_stand_in, stand_in_for
 from galewatch.policy.topology import TARGETS, Topology
 
 SUBJECTS_A_STEP = 200
@@ -35,7 +36,8 @@ def inventory_in_steps(topology: Topology, site: str) -> Iterator[bytes]:
     for of in "service", "tenant", "host":
         names = list(map(topology.catalog.names(of).__getitem__, _slots_at(topology, of, site)))
         for start in range(0, len(names), SUBJECTS_A_STEP):
-            listed = filter(topology.targets[of].__contains__, names[start : start + SUBJECTS_A_STEP])
+            some = filter(topology.targets[of].__contains__, names[start : start + SUBJECTS_A_STEP])
+            listed = filterfalse(is_stand_in, some) if of == "tenant" else some
             yield msgspec.msgpack.encode(
                 msgspec.structs.replace(Patch(), **{f"{of}s": list(map(describe[of], listed))})
             )
@@ -47,6 +49,8 @@ def sizes(topology: Topology) -> SiteSizes:
     hosts, tenants, services = (
         np.bincount(sites.by_slot(of)[topology.live(of)], minlength=len(sites.names)).tolist() for of in sorts
     )
+    for number, site in enumerate(sites.names):
+        tenants[number] -= stand_in_for(site) in topology.targets["tenant"]
     counted = zip(sites.names, zip(hosts, tenants, services, strict=True), strict=True)
     return {name: counts for name, counts in counted if any(counts)}
 

@@ -187,7 +187,7 @@ class Slots(Component):
         if not (isinstance(case.state, Blocked) or has_lost_its_turn):
             self._decisions.close(need, case, "blocked", block.reason, grounds, rule=block.rule)
         since = min(earlier.since, time) if block.page_key else NEVER
-        page_at, causes = since + block.page_after_s, []
+        page_at, causes = max(since, block.moved_at) + block.page_after_s, []
         if time >= page_at:
             page_at, causes = NEVER, [block.page(need)]
         blocked = Blocked(

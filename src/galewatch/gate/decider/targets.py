@@ -32,6 +32,9 @@ class Targets(Standings):
         self.judged: dict[int, Judgement] = {}
         """Likewise each new outcome, by the number of its action's decision."""
 
+    def site_of(self, target: str) -> str:
+        return self._controls.site_of(target)
+
     def judge(self, outcome_check: OutcomeCheck, outcome: Judgement) -> OutcomeCheck:
         if not (outcome_check.shadow or outcome_check.by_person):
             self.judged[outcome_check.number] = outcome

@@ -11,6 +11,7 @@ from galewatch.capture import Section, Sections
 from galewatch.errors import InvalidInput
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
+from galewatch.gate.commons import waits
 from galewatch.gate.commons.commons import Commons
 from galewatch.gate.commons.coordinator import Coordinator
 from galewatch.gate.commons.fleet_orders import FleetOrders, refusal_of_unknown
@@ -96,7 +97,9 @@ class CommonsPart(LockstepPart):
     def _follow_policy(self, policy: Policy) -> None:
         memory, state = self.memory, self._state
         self.summary = summary = InventorySummary(policy, self._fleet)
-        self.commons = Commons(summary, memory.clock, memory.controls, state.silent_hosts, state.brakes)
+        self.commons = Commons(
+            summary, memory.clock, memory.controls, state.silent_hosts, state.brakes, state.wait_ends
+        )
         self._orders = FleetOrders(summary, memory, self.coordinator.pages, self.coordinator.notices)
         self._vetoes = VetoRecords(summary, memory.controls)
 
@@ -199,6 +202,8 @@ class CommonsPart(LockstepPart):
             return
         if news.health:
             self.commons.hear_health(news.health, news.unwell)
+        if news.sites:
+            self.commons.hear_sites(news.sites)
         if news.hosts:
             self.commons.hear_silent_hosts(set(news.hosts.silent.values()))
         if news.silence:
@@ -296,6 +301,10 @@ class CommonsPart(LockstepPart):
                 self._hear_record(order)
             case commands.Adopt(policy, is_founding):
                 orders.adopt(policy, is_founding)
+                if not is_founding:
+                    waits.follow_policy(
+                        self._state.wait_ends, self.summary.policy, policy, float(self.memory.clock.time)
+                    )
                 self.coordinator.follow_policy(policy)
                 self._follow_policy(policy)
             case commands.Hindsight(findings):

@@ -6,11 +6,33 @@ The commons and every decider compile the same policy, so they agree on each num
 from fractions import Fraction
 from typing import Literal, NamedTuple, TypeVar
 
-from galewatch.native.commons import BARRIER, BUDGET, EXCLUSIVE, KEEP, NONE, BudgetRow, KindRow, RuleRow
+from galewatch.native.commons import (
+    BARRIER,
+    BUDGET,
+    EXCLUSIVE,
+    KEEP,
+    NONE,
+    SPARES_ALL,
+    SPARES_NOBODY,
+    SPARES_PEOPLE,
+    BudgetRow,
+    KindRow,
+    RuleRow,
+)
 from galewatch.native.fleet_columns import SORTS
 from galewatch.policy.caps import HostCap
 from galewatch.policy.pools import pool_label
-from galewatch.policy.schema import Brake, Budget, Exclusive, Keep, Target, bears_on, counted_kinds
+from galewatch.policy.schema import (
+    Brake,
+    Budget,
+    Exclusive,
+    Keep,
+    Target,
+    WaitFor,
+    awaited_kinds,
+    bears_on,
+    counted_kinds,
+)
 from galewatch.policy.source_labels import SITE
 from galewatch.policy.world import Needs
 
@@ -37,7 +59,7 @@ class Barrier(NamedTuple):
 
 class KindRule(NamedTuple):
     name: str
-    declared: Budget | Exclusive | Keep | Barrier
+    declared: Budget | Exclusive | Keep | WaitFor | Barrier
     row: RuleRow
 
 
@@ -48,7 +70,14 @@ class RuleTables:
         """In the order in which new asks are ruled on."""
         self.kind_numbers = {kind: number for number, kind in enumerate(self.kinds)}
         self.budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
-        self.budget_numbers = {name: number for number, name in enumerate(self.budgets)}
+        self.waits = {name: rule for name, rule in rules.items() if isinstance(rule, WaitFor)}
+        self.budget_numbers = {name: number for number, name in enumerate([*self.budgets, *self.waits])}
+        """A `wait_for` rule is counted as a budget with one place at each site."""
+        self.waits_counting: dict[str, list[str]] = {}
+        """For each kind, the `wait_for` rules in which it has a place for as long as it is unfinished."""
+        for name, wait in self.waits.items():
+            for kind in awaited_kinds(wait, needs.policy):
+                self.waits_counting.setdefault(kind, []).append(name)
         self.budget_sorts = {name: actions[rule.action].target for name, rule in self.budgets.items()}
         self.budgets_in_force: dict[str, list[str]] = {}
         """For each kind, the budgets in which it has a place for as long as it is in force."""
@@ -60,8 +89,14 @@ class RuleTables:
         self.groupings = [Grouping(of) for of in SORTS]
         self.barriers: list[Barrier] = []
         self.budget_rows = [self._budget_row(name, rule) for name, rule in self.budgets.items()]
+        for wait in self.waits.values():
+            grouping = self._grouping(actions[wait.actions[0]].target, SITE)
+            self.budget_rows.append(
+                BudgetRow(grouping, floor=1, at_least=0, divisor=0, numerator=0, denominator=1)
+            )
         self.rules = {
-            kind: [*self._barriers_for(kind), *self._counted_rules_for(kind)] for kind in self.kinds
+            kind: [*self._barriers_for(kind), *self._counted_rules_for(kind), *self._waits_for(kind)]
+            for kind in self.kinds
         }
         """Each kind's rules, in the order in which they are tested."""
         self.kind_rows: list[KindRow] = []
@@ -87,8 +122,9 @@ class RuleTables:
         of, rules = self._needs.policy.actions[kind].target, self._needs.rules.items()
 
         def barrier_rule(name: str, barrier: Barrier, label: str) -> KindRule:
-            number, spares_people = _number_in(self.barriers, barrier), barrier.type != "source"
-            return KindRule(name, barrier, RuleRow(BARRIER, number, self._grouping(of, label), spares_people))
+            number = _number_in(self.barriers, barrier)
+            spares = SPARES_NOBODY if barrier.type == "source" else SPARES_PEOPLE
+            return KindRule(name, barrier, RuleRow(BARRIER, number, self._grouping(of, label), spares))
 
         brakes = [(name, rule) for name, rule in rules if isinstance(rule, Brake) and kind in rule.actions]
         found = [barrier_rule(name, Barrier("brake", name), pool_label(rule)) for name, rule in brakes]
@@ -100,6 +136,17 @@ class RuleTables:
             found.append(barrier_rule(SOURCE_RULE, Barrier("source", ""), SITE))
         return found
 
+    def _waits_for(self, kind: str) -> list[KindRule]:
+        """These are tested last, so that a need which another rule blocks too does not page for waiting."""
+        found = []
+        for name in self.waits_counting.get(kind, ()):
+            wait, number = self.waits[name], self.budget_numbers[name]
+            spares = SPARES_PEOPLE if kind in wait.actions else SPARES_ALL
+            found.append(
+                KindRule(name, wait, RuleRow(BUDGET, number, self.budget_rows[number].grouping, spares))
+            )
+        return found
+
     def _counted_rules_for(self, kind: str) -> list[KindRule]:
         rules, found = self._needs.rules, []
         for name, rule in rules.items():
@@ -107,7 +154,7 @@ class RuleTables:
                 continue
             if isinstance(rule, Budget):
                 number = self.budget_numbers[name]
-                row = RuleRow(BUDGET, number, self.budget_rows[number].grouping)
+                row = RuleRow(BUDGET, number, self.budget_rows[number].grouping, is_explained=False)
             elif isinstance(rule, Exclusive):
                 row = RuleRow(EXCLUSIVE, self.rival_numbers[rival_of(rule, kind)])
             else:

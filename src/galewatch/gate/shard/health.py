@@ -15,6 +15,7 @@ from galewatch.native.table import HEALTHY
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.pools import has_host_pools, pool_label
 from galewatch.policy.schema import Brake, Target
+from galewatch.policy.sites.stand_ins import is_stand_in
 from galewatch.policy.topology import Touched
 
 _UNCOUNTED = -1
@@ -87,6 +88,8 @@ class PoolHealth:
 
     def _pool_number(self, target: str) -> int:
         if partition_of(self._labelled, target) not in self._own:
+            return _UNCOUNTED
+        if self._of == "tenant" and is_stand_in(target):
             return _UNCOUNTED
         if not self._select.match(labels := self._world.topology.labels_of(self._labelled, target)):
             return _UNCOUNTED

@@ -35,6 +35,7 @@ from galewatch.gate.shard.leavers import FailingInstance, failing_instances, ins
 from galewatch.gate.shard.line import Place, RollbackQueues
 from galewatch.gate.shard.needs import ShardNeeds
 from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll, seat_beside
+from galewatch.gate.shard.site_health import health_of_sites
 from galewatch.gate.shard.state import Common, ShardState, partition_of_need
 from galewatch.gate.shard.watches import NeedWatch, is_recovery
 from galewatch.gate.state.clock import Clock
@@ -604,7 +605,7 @@ class Shard:
         statuses, tallies = self._needs.step(position)
         news = self.news(statuses)
         news.tallies = tallies
-        news.health = self._count_health()
+        news.health, news.sites = self._count_health(), health_of_sites(self.observations, self.own)
         news.unwell = {name: health.unwell for name, health in self._health.items() if health.has_pools}
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             news.hosts = self._hosts_heard()

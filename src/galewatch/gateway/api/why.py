@@ -23,7 +23,18 @@ from galewatch.policy import windows
 from galewatch.policy.caps import HostCap, rules_in_force
 from galewatch.policy.catalog import Key
 from galewatch.policy.pools import each_scope
-from galewatch.policy.schema import Brake, Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
+from galewatch.policy.schema import (
+    Brake,
+    Budget,
+    Exclusive,
+    HoldDown,
+    Keep,
+    Policy,
+    Rule,
+    WaitFor,
+    Window,
+    bears_on,
+)
 
 SERIES_SHOWN_MAX = 8
 SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
@@ -123,7 +134,7 @@ def _checks(decision: Decision, policy: Policy) -> list[DecisionCheck]:
         rule = rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
             checks.append(DecisionCheck(name, False, f"not checked, since {decision.by} overrode it"))
-        elif isinstance(rule, Window | Brake) and not by_agent:
+        elif isinstance(rule, Window | Brake | WaitFor) and not by_agent:
             continue
         elif rule is None or bears_on(rule, decision.kind, rules.values()):
             checks.append(
@@ -148,6 +159,9 @@ def _describe(rule: Rule) -> str:
     if isinstance(rule, Brake):
         where = "" if rule.per in ("fleet", "site") else f" in {each_scope(rule)}"
         return f"{rule.condition} is clear on at least {rule.min_healthy * 100:g}% of its subjects{where}"
+    if isinstance(rule, WaitFor):
+        kinds = " or ".join(rule.actions)
+        return f"one {kinds} at a time at each site, and {rule.condition} healthy since the last one ended"
     if isinstance(rule, Window):
         return f"on the targets that it selects, {windows.in_words(rule)}"
     if isinstance(rule, Exclusive):

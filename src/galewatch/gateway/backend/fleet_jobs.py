@@ -24,6 +24,7 @@ from galewatch.policy.inventory import REPLACEMENT_TIMES_MAX, Patch, parse_inven
 from galewatch.policy.schema import Target
 from galewatch.policy.sites import replacing
 from galewatch.policy.sites.patches import check_patch, without_hidden_label
+from galewatch.policy.sites.stand_ins import real_tenants
 from galewatch.policy.world import World
 
 T = TypeVar("T")
@@ -55,7 +56,7 @@ def try_edit(packed_world: bytes, configure: records.Configure) -> None:
 
 def list_inventory(packed_world: bytes) -> bytes:
     inventory = World.unpack(packed_world).topology.inventory()
-    items = replacing.as_patch(inventory).items()
+    items = Patch(inventory.hosts, real_tenants(inventory.tenants), inventory.services).items()
     return msgspec.json.encode({f"{of}s": list(map(without_hidden_label, items[of])) for of in items})
 
 

@@ -5,6 +5,7 @@ from collections.abc import Container
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.sites.names import UNNAMED, site_of
 from galewatch.policy.sites.patches import ids_in, with_own_names, with_site_labels, with_whole_ids
+from galewatch.policy.sites.stand_ins import real_tenants
 
 
 def as_patch(inventory: Inventory) -> Patch:
@@ -30,7 +31,7 @@ def sites_replaced_by(inventory: Inventory, site: str | None, named_sites: Conta
 def part_at(inventory: Inventory, sites: Container[str], named_sites: Container[str]) -> Inventory:
     return Inventory(
         [host for host in inventory.hosts if site_of(host.id, named_sites) in sites],
-        [tenant for tenant in inventory.tenants if site_of(tenant.id, named_sites) in sites],
+        [tenant for tenant in real_tenants(inventory.tenants) if site_of(tenant.id, named_sites) in sites],
         [service for service in inventory.services if site_of(service.id, named_sites) in sites],
     )
 

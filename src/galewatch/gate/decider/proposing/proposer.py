@@ -12,7 +12,7 @@ from galewatch.gate.decider.proposing.pool_moves import PoolMoves
 from galewatch.gate.decider.proposing.shares import NO_SHARE, Shares, share_row
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.decider.targets import Targets
-from galewatch.gate.exchange import LAST, Ask, Block, Proposal, Ruling, Rulings, Share, Verdict, Want
+from galewatch.gate.exchange import LAST, Ask, Block, Proposal, Ruling, Rulings, Share, Verdict, Waited, Want
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.rule_tables import RuleTables
 from galewatch.gate.state.clock import Clock
@@ -32,6 +32,7 @@ class _Kind(NamedTuple):
     of: Target
     rule_numbers: dict[str, int]
     budgets: list[tuple[str, Budget]]
+    waits: list[str]
     keeps: dict[str, int]
     has_brakes: bool
 
@@ -45,8 +46,9 @@ class _Waiter(NamedTuple):
 class Proposer:
     def __init__(self, summary: InventorySummary, targets: Targets, clock: Clock) -> None:
         self._summary, self._fleet, self._states = (summary, summary.fleet, targets.states)
+        self._site_of = targets.site_of
         self._tables = tables = RuleTables(summary)
-        self._shares = Shares(summary, tables, clock)
+        self._shares = Shares(summary, tables, clock, targets.site_of)
         self._moves = PoolMoves(self._fleet, tables, self._shares)
         self._kinds = {kind: self._compile(kind) for kind in tables.kinds}
         self._sent_shares: dict[str, Share] = {}
@@ -68,8 +70,9 @@ class Proposer:
             self._summary.policy.actions[kind].target,
             numbers,
             [(rule.name, rule.declared) for rule in rules if isinstance(rule.declared, Budget)],
+            [name for name, wait in self._tables.waits.items() if kind in wait.actions],
             {rule.name: numbers[rule.name] for rule in rules if isinstance(rule.declared, Keep)},
-            any(rule.row.spares_people for rule in rules),
+            any(rule.row.type == rows.BARRIER and rule.row.spares for rule in rules),
         )
 
     # What has changed
@@ -99,8 +102,9 @@ class Proposer:
 
     def wants(self, need: Need, is_shadow: bool) -> dict[str, str]:
         """Returns the queue of each budget that the need is to take, with that budget's name."""
-        flags = rows.IS_SHADOW * is_shadow
-        return {wording.queue_name(name, flags): name for name, _ in self._kinds[need.kind].budgets}
+        flags, kind = rows.IS_SHADOW * is_shadow, self._kinds[need.kind]
+        names = [name for name, _ in kind.budgets] + kind.waits
+        return {wording.queue_name(name, flags): name for name in names}
 
     def place(
         self, need: Need, ticket: int, rules: dict[str, str], is_open: bool = False, is_called: bool = False
@@ -158,13 +162,14 @@ class Proposer:
     def take_proposal(self, position: int) -> Proposal:
         if not (self._stale_shares or self._stale_waiters or self._ask_rows):
             return Proposal(position)
-        pinned = Counter[tuple[str, str, bool]]()
-        shares, waiters = self._take_shares(pinned), self._take_waiters()
+        pinned, endings = Counter[tuple[str, str, bool]](), list[tuple[str, str]]()
+        shares, waiters = self._take_shares(pinned, endings), self._take_waiters()
         asks, self._ask_rows = b"".join(self._ask_rows), []
         changes = [(*place, change) for place, change in pinned.items() if change]
-        return Proposal(position, shares, waiters, asks, changes)
+        return Proposal(position, shares, waiters, asks, changes, endings)
 
-    def _take_shares(self, pinned: Counter[tuple[str, str, bool]]) -> bytes:
+    def _take_shares(self, pinned: Counter[tuple[str, str, bool]], endings: list[tuple[str, str]]) -> bytes:
+        """Returns the changed shares' rows, and adds the rest of what has changed to its two arguments."""
         sent_shares, share_rows = self._sent_shares, []
         for key in self._stale_shares:
             of, target = split_key(key)
@@ -172,6 +177,9 @@ class Proposer:
             share = self._shares.of_target(of, target, state) if state else NO_SHARE
             if share is not NO_SHARE:
                 sent_shares[key] = share
+            if sent.awaited and sent.awaited != share.awaited:
+                site = self._site_of(target)
+                endings += [(name, site) for name in self._tables.waits_counting[sent.awaited[1]]]
             if share.pinned != sent.pinned:
                 pinned.update(share.pinned)
                 pinned.subtract(sent.pinned)
@@ -223,13 +231,22 @@ class Proposer:
         return found
 
     def _block(
-        self, ask: Ask, another: list[int], number: int, cause: int, first: int, second: int, words: list[str]
+        self,
+        ask: Ask,
+        another: list[int],
+        number: int,
+        cause: int,
+        first: int,
+        second: int,
+        words: list[str | Waited],
     ) -> Block:
         (kind, target), tables = ask.need, self._tables
         rule, of = tables.rules[kind][number], self._kinds[kind].of
         pool = self._fleet.label(of, target, tables.groupings[rule.row.grouping].label)
         if not isinstance(rule.declared, Budget):
-            return wording.other_block(rule, ask, cause, words[first], pool)
+            if isinstance(word := words[first], Waited):
+                return wording.wait_block(rule, ask, cause, word)
+            return wording.other_block(rule, ask, cause, word, pool)
         flags = rows.IS_SHADOW * ask.is_shadow | rows.IS_OUT_OF_TURN * (cause == rows.OUT_OF_TURN)
         counted_for_s = None
         if rule.row.operand in another:

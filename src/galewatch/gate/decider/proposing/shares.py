@@ -6,7 +6,7 @@ is kept twice, with shadows and without, because a real action never waits for a
 
 from array import array
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 
 from galewatch.gate.decider.target_state import FormerPool, TargetState, deed_of
@@ -48,8 +48,10 @@ def _timed_places(state: TargetState) -> tuple[_Place, ...]:
 
 
 class Shares:
-    def __init__(self, summary: InventorySummary, tables: RuleTables, clock: Clock) -> None:
-        self._summary, self._tables, self._clock = summary, tables, clock
+    def __init__(
+        self, summary: InventorySummary, tables: RuleTables, clock: Clock, site_of: Callable[[str], str]
+    ) -> None:
+        self._summary, self._tables, self._clock, self._site_of = summary, tables, clock, site_of
         self._policy, self._fleet = summary.policy, summary.fleet
         self._pack = lru_cache(1024)(self._pack_afresh)
         """Most targets under an action have one of a few shares."""
@@ -61,21 +63,26 @@ class Shares:
         if state.departures or len(places) < len(state.windows):
             returned, pinned = self._pinned_places(of, None if slot is None else target, state)
             places += returned
+        action = state.unfinished
+        awaited = (action.id, action.kind) if action and action.kind in self._tables.waits_counting else None
+        if slot is None and awaited:
+            site, waits = self._site_of(target), self._tables.waits_counting[awaited[1]]
+            pinned += tuple((name, site, with_shadows) for name in waits for with_shadows in (False, True))
         if slot is not None:
             for former in self.lasting_former_pools(of, state) if state.former_pools else ():
                 if former.pool != self._fleet.label(of, target, former.label):
                     pinned += ((former.rule, former.pool, False),) * former.real
                     pinned += ((former.rule, former.pool, True),) * former.with_shadows
-            unfinished = state.unfinished.kind if state.unfinished else ""
-            if row := self._pack(of, unfinished, _held_actions(state), places):
-                return Share(slot, row, pinned)
-        return Share(pinned=pinned) if pinned else NO_SHARE
+            if row := self._pack(of, action.kind if action else "", _held_actions(state), places):
+                return Share(slot, row, pinned, awaited)
+        return Share(pinned=pinned, awaited=awaited) if pinned else NO_SHARE
 
     def _pack_afresh(
         self, of: Target, unfinished: str, held: tuple[_Held, ...], more: tuple[_Place, ...]
     ) -> bytes:
         """Returns a share's row from its unfinished kind on, or nothing if the target counts for nothing."""
         tables, counts = self._tables, self._count_places(of, held, more)
+        counts |= dict.fromkeys(tables.waits_counting.get(unfinished, ()), (1, 1))
         out = [is_shadow for kind, _, is_shadow in held if kind in self._summary.taking_out]
         rival = tables.rival_numbers.get(unfinished, NONE)
         if not (counts or out or rival != NONE):

@@ -6,12 +6,12 @@ A queue's name is stored in the need's case. It has all that the commons must kn
 import math
 from functools import lru_cache
 
-from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block, Waited
 from galewatch.gate.rulebook.rule_tables import Barrier, KindRule, rival_of
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.native import commons as rows
 from galewatch.policy.pools import is_whole_fleet, scope_of
-from galewatch.policy.schema import Budget, Exclusive, Keep
+from galewatch.policy.schema import Budget, Exclusive, Keep, WaitFor
 
 DOUBT_LOOKS_AGAIN_S = 15.0
 
@@ -55,6 +55,19 @@ def budget_block(
     queue = queue_name(name, flags)
     return Block(
         name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=is_whole_fleet(rule, pool)
+    )
+
+
+def wait_block(rule: KindRule, ask: Ask, cause: int, waited: Waited) -> Block:
+    assert isinstance(rule.declared, WaitFor)
+    flags = rows.IS_SHADOW * ask.is_shadow | rows.IS_OUT_OF_TURN * (cause == rows.OUT_OF_TURN)
+    return Block(
+        rule.name,
+        waited.reason,
+        queue_name(rule.name, flags),
+        page_key=PageKey(rule.name, ask.need.kind),
+        page_after_s=rule.declared.pages_after_s,
+        moved_at=waited.last_ending,
     )
 
 

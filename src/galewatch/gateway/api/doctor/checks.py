@@ -57,7 +57,7 @@ def signals(
                 )
         elif name in examples:
             cause = f"What is sent matches nothing, such as {examples[name]}: see `unmatched`."
-            problems.append(f"{name} has never arrived for any {signal.of} in the inventory. {cause}")
+            problems.append(f"{name} has never arrived for any {signal.about} in the inventory. {cause}")
         else:
             problems.append(f"{name} has never arrived. {queried.get(name) or _what_to_send(name, signal)}")
     return check("signals", problems, f"Each sample signal has arrived ({len(samples)} in all).", notes)
@@ -69,10 +69,10 @@ def _what_to_send(name: str, signal: Signal) -> str:
     what = "texts named" if signal.pattern else "the counter" if signal.rate_s else "the metric"
     subject = "service and its pod or host" if signal.of == "instance" else signal.of
     where = f" and match {', '.join(signal.where)}" if signal.where else ""
-    return (
-        f"Send {what} {signal.metric or name} with labels that name its {subject}{where},"
-        " or change the policy to read what you do send."
-    )
+    labels = f" with labels that name its {subject}{where}"
+    if signal.is_of_site:
+        labels = f" with labels that match {', '.join(signal.where)}" if signal.where else ""
+    return f"Send {what} {signal.metric or name}{labels}, or change the policy to read what you do send."
 
 
 def undated_notices(arrivals: Mapping[str, float]) -> list[str]:
