@@ -306,3 +306,24 @@ def test_the_command_tells_a_pass_from_a_miss_and_from_a_bad_file(folder, with_p
 def test_every_shipped_runbook_passes_its_own_test(runbook, with_prometheus):
     story = read_story(RUNBOOKS / f"{runbook}.test.yaml")
     assert story.expectations[-1].actions and play(story) == []
+
+
+@pytest.mark.parametrize("given", [{"signal": "ceph"}, {"series": "ceph_health_status"}])
+def test_a_signal_of_a_site_needs_no_subject_and_counts_only_there(folder, with_prometheus, given):
+    (folder / "limits.yml").write_text(
+        "signals: {ceph: {of: site, query: max(ceph_health_status)}}\n"
+        "conditions: {unwell: {signal: ceph, fires: {above: 0.5}, clears: {below: 0.5}}}\n"
+        "rules: {ceph_ok: {type: wait_for, actions: [stop_writes], condition: unwell, pages_after_s: 300}}\n"
+    )
+    hosts = [{"id": "h1", "rack": "r1"}, {"id": "east/h1", "rack": "east/r1"}]
+    series = [{"signal": "disk_used", "host": "h1", "site": site, "values": "1x20"} for site in ("", "east")]
+    assert not misses(
+        folder,
+        sites=["east"],
+        inventory={"hosts": hosts, "tenants": [], "services": []},
+        series=[*series, given | {"site": "east", "values": "1x4 0x15"}],
+        expect=[
+            {"at": "6m", "actions": [], "pages": []},
+            {"at": "12m", "actions": ["stop_writes east/h1"], "pages": ["ceph_ok stop_writes"]},
+        ],
+    )

@@ -68,7 +68,7 @@ class _Life(Recorded):
             for prefix in map(prefix_of, _SITES)
             for number in range(4)
         ]
-        fleet = with_site_labels(Patch(hosts, [Tenant("t")], [Service("s", "g", "t", version="v1")]), _NAMED)
+        fleet = with_site_labels(Patch(hosts, [Tenant("t")], [Service("s", "g", "t", (), "v1")]), _NAMED)
         self._hosts, self.down = fleet.hosts, {host.id: 0 for host in hosts}
         self._ceph: dict[tuple[str, str], int | None] = {
             (site, name): None for site in _SITES for name in _MONITORS
