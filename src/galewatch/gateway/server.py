@@ -39,6 +39,7 @@ from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.healing import Healer
+from galewatch.gateway.backend.stand_ins import keep_stand_ins
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
@@ -144,6 +145,7 @@ async def serve(local_machine: LocalMachine) -> None:
             tasks.create_task(machines.keep_roster(backend))
             if local_machine.machine.holds_log:
                 tasks.create_task(Healer(backend).run())
+                tasks.create_task(keep_stand_ins(backend))
         await bounded.listen(http, local_machine.machine.host, local_machine.machine.port + Port.HTTP, tls)
 
 

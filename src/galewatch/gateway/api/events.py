@@ -53,6 +53,8 @@ NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 64 << 20
 
+from galewatch.policy.sites.stand_ins import STAND_IN
+
 routes = web.RouteTableDef()
 _lines = msgspec.json.Encoder()
 
@@ -85,7 +87,7 @@ async def post_events(request: web.Request) -> web.Response:
                     rows = columns.rows(index, _tagged(backend, basis.generation), inherited)
                     if site:
                         backend.sites.of_series.check(index, rows.series, site)
-                elif backend.configured and backend.settings.controls.sites:
+                elif backend.configured and (backend.settings.controls.sites or index.routing.of_sites):
                     rows = backend.sites.routes.rows_of_lines(index, body, site)
                 else:
                     rows = index.rows_of_lines(body)
@@ -156,7 +158,10 @@ async def post_series(request: web.Request) -> web.Response:
     site = await named_site(request) or ""
     # Nothing waits once the body has come, so only one request at a time holds the names that it decodes to.
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
-    signal_for = backend.names.index.routing.signal_for
+    signal_for, signals = backend.names.index.routing.signal_for, backend.settings.policy.signals
+    for name in names if backend.names.index.routing.of_sites else ():
+        if (signal := signals.get(signal_for(name.signal))) and signal.is_of_site:
+            name.tenant = STAND_IN
     whole_id = partial(backend.sites.routes.whole_id, site=site)
     keys = [
         (signal_for(name.signal), whole_id(name.service), whole_id(name.host), whole_id(name.tenant))
