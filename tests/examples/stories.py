@@ -137,6 +137,24 @@ STORIES = [
         raid(active={0: 2, 2: 1, 20: 2}, failed={0: 0, 2: 1, 10: 0}),
         acts=["2 drain_for_raid h1", "20 undrain_for_raid h1"],
     ),
+    Story(
+        "ceph-drain",
+        "a node is drained once Ceph is well",
+        15,
+        {
+            node("memory_HardwareCorrupted_bytes"): 4096,
+            series("ceph_health_status", job="ceph"): {0: 1, 8: 0},
+        },
+        acts=["8 drain_storage h1"],
+        withheld=["ceph_ok"],
+    ),
+    Story(
+        "ceph-drain",
+        "Ceph has never reported",
+        10,
+        {node("memory_HardwareCorrupted_bytes"): 4096},
+        withheld=["ceph_ok"],
+    ),
     Story("raid-disk", "active and spare disks", 10, raid(active=2, failed=0)),
     Story(
         "nic-errors",

@@ -48,12 +48,11 @@ from galewatch.gateway.intake.intake import BODY_BYTES_MAX
 from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.ledger import bar, members_in
+from galewatch.policy.sites.stand_ins import STAND_IN
 
 NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 64 << 20
-
-from galewatch.policy.sites.stand_ins import STAND_IN
 
 routes = web.RouteTableDef()
 _lines = msgspec.json.Encoder()
