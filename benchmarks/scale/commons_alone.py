@@ -68,7 +68,7 @@ class Storm:
     def __init__(self, summary, deciders):
         self.summary, self.states, self.spent, self.position = summary, {}, Counter(), 0
         self.commons = Commons(summary, Clock(), Controls(), {}, {}, {})
-        targets = SimpleNamespace(states=self.states)
+        targets = SimpleNamespace(site_of=None, states=self.states)
         self.proposers = [Proposer(summary, targets, Clock()) for _ in range(deciders)]
         self.voted, self.pending, self.running = [], [], deque([[]])
 

@@ -48,7 +48,8 @@ class Layout:
         for key, state in walk.states.items():
             self._states[self._number(key)][key] = state
         self._proposers = [
-            Proposer(walk.summary, SimpleNamespace(states=states), walk.clock) for states in self._states
+            Proposer(walk.summary, SimpleNamespace(site_of=None, states=states), walk.clock)
+            for states in self._states
         ]
         for need, place in walk.places.items():
             self.place(need, *place)
