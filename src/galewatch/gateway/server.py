@@ -39,8 +39,8 @@ from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.healing import Healer
-from galewatch.gateway.backend.stand_ins import keep_stand_ins
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
+from galewatch.gateway.backend.stand_ins import keep_stand_ins
 from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
 from galewatch.gateway.http.garbage import Garbage
