@@ -21,7 +21,6 @@ from galewatch.replica.causes import peer_summaries
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair.divergence import Fingerprints
-from galewatch.replica.server.feeding.starting import targets_of
 from tests.policy.test_slices import Editor
 from tests.replica.mates import Mates
 from tests.replica.outages import POLICY
@@ -56,6 +55,16 @@ def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monk
             assert everything_in(graph) == everything_in(Graph.of(world.topology))
             edges += graph.depends_on.count
     assert world.catalog.epoch_start and edges
+
+
+def targets_of(part, groups):
+    """Lists the targets whose samples a slice gets."""
+    world = part.world
+    shared = {
+        of: list(world.named(of, np.flatnonzero(split.decided_by(groups, world.topology, of))))
+        for of in ("host", "tenant")
+    }
+    return {"service": list(world.targets["service"]), **shared}
 
 
 def known_of(observations, targets):

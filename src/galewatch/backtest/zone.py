@@ -46,7 +46,7 @@ class Zone:
         share = self._shares[worker] = self.shares.add(worker)
         first, self._pickers[worker], part, graph = read_opening(self.shares.opening(share))
         start = SliceStart(part, graph, first.delivery)
-        past = self._evidence(EvidenceWanted(0, start.targets, with_common=True))
+        past = self._evidence(start.wanted)
         stances.start(start.beliefs(self._number, self._gate.clock.position, past))
         stances.absorb(*start.delivery)
         return stances

@@ -134,6 +134,8 @@ class EvidenceWanted(msgspec.Struct, frozen=True):
     """A service comes with its instances. None stands for all."""
     with_common: bool = False
     """Also what every slice holds alike: the facts of all hosts and tenants, and what waits for a subject."""
+    groups: list[str] = []
+    """Also all the targets that these groups own or second."""
 
 
 class Parcel(msgspec.Struct, frozen=True):

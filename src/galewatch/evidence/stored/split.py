@@ -12,7 +12,7 @@ from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.partitions import PARTITIONS, partitions_of
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.audience import unread_by_workers
-from galewatch.policy.topology import TARGETS
+from galewatch.policy.topology import TARGETS, Topology
 from galewatch.policy.world import World
 
 PIECE_SERIES_MAX = 16_384
@@ -74,10 +74,24 @@ def _split(
     return {number: run for number, run in enumerate(runs[:-1], COMMON) if len(run)}
 
 
-def of_targets(world: World, targets: Mapping[Target, Collection[str]]) -> Numbers:
-    """What a worker with a slice reads of those that the world has. A service's series include its
-    instances', also of those that have left."""
+def decided_by(groups: Collection[str], topology: Topology, of: Target) -> NDArray[np.bool_]:
+    """Says by slot whether one of these groups owns or seconds it."""
+    # A blank slot's group is -1, which takes the last place.
+    is_chosen, numbers = np.zeros(len(topology.groups) + 1, np.bool_), topology.group_numbers
+    is_chosen[[numbers[group] for group in groups if group in numbers]] = True
+    owners, seconds = topology.deciders(of)
+    found: NDArray[np.bool_] = is_chosen[owners] | is_chosen[seconds]
+    return found
+
+
+def of_targets(
+    world: World, targets: Mapping[Target, Collection[str]], groups: Collection[str] = ()
+) -> Numbers:
+    """What a worker with a slice reads of those that the world has, and of all that these groups own or
+    second. A service's series include its instances', also of those that have left."""
     chosen = {of: np.zeros(world.catalog.subjects(of), np.bool_) for of in SUBJECTS}
+    for of in TARGETS if groups else ():
+        chosen[of] = decided_by(groups, world.topology, of)
     for of, names in targets.items():
         slots = world.targets[of]
         chosen[of][[slots[name] for name in names if name in slots]] = True

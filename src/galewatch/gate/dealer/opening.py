@@ -50,7 +50,7 @@ def evidence(
     """
     world, partitions = observations.world, sorted([COMMON, *own] if 0 in own else own)
     is_wanted = np.full(world.catalog.size, wanted.targets is None)
-    is_wanted[split.of_targets(world, wanted.targets or {})] = True
+    is_wanted[split.of_targets(world, wanted.targets or {}, wanted.groups)] = True
     for signal, declared in world.policy.signals.items():
         if declared.of == "host" or declared.of == "tenant":
             series = world.series[signal]

@@ -5,8 +5,8 @@ The same goes for a signal of instances that a new policy is the first to read.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
+from galewatch.evidence.stored.split import decided_by
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.audience import unread_by_workers
@@ -15,15 +15,6 @@ from galewatch.policy.slices.cutter import SHARED
 from galewatch.policy.topology import TARGETS, Topology, Touched
 from galewatch.policy.world import Need, World
 from galewatch.replica.beliefs.steps import PastEvidence
-
-
-def decided_by(groups: set[str], topology: Topology, of: Target) -> NDArray[np.bool_]:
-    """By slot: whether one of these groups owns or seconds it."""
-    # A blank slot's group is -1, which takes the last place.
-    is_chosen = np.array([*map(groups.__contains__, topology.groups), False])
-    owners, seconds = topology.deciders(of)
-    found: NDArray[np.bool_] = is_chosen[owners] | is_chosen[seconds]
-    return found
 
 
 class Unseen:

@@ -24,8 +24,7 @@ async def load(stances: Stances, stream: WorkerStream, gates: GateClient) -> Non
     """Opens the stream. The long steps are taken on a thread, so that the worker can say that it is alive."""
     start, empty_pulls = SliceStart(*await stream.open()), 0
     async with stream.reading_ahead():
-        wanted = EvidenceWanted(start.delivery.update.index, start.targets, with_common=True)
-        parcel = await _ask_for_evidence(wanted, gates)
+        parcel = await _ask_for_evidence(start.wanted, gates)
         past = map(read_evidence, await fetch(gates, parcel))
         while start.delivery.update.position < parcel.position:
             if later := await stream.next():
