@@ -5,7 +5,17 @@ import json
 from galewatch.gateway.api.openapi import OPERATIONS
 from tests.operations.stage import galewatch, ok
 
-GIVEN_TO_THE_GATE = {"stop", "resume", "hold", "release", "mode", "actions", "retractions"}
+GIVEN_TO_THE_GATE = {
+    "stop",
+    "resume",
+    "hold",
+    "release",
+    "mode",
+    "actions",
+    "retractions",
+    "incidents",
+    "retry",
+}
 """The routes that begin so take a scoped token's order, and the gate checks it."""
 
 
