@@ -55,9 +55,9 @@ def churn(seed):
 def test_a_unanimous_verdict_is_the_one_that_the_judge_would_give(monkeypatch):
     found = Counter()
 
-    def checked(observations, pasts, service, ledger, first, notice, time):
-        if usual := unanimous_verdict(observations, pasts, service, ledger, first, notice, time):
-            judge = VersionJudge(observations, pasts, service, ledger, observations.deploys.shares, time)
+    def checked(observations, service, ledger, first, notice, time):
+        if usual := unanimous_verdict(observations, service, ledger, first, notice, time):
+            judge = VersionJudge(observations, service, ledger, time)
             assert replace(usual[0], is_unanimous=False) == judge.verdict(first, notice, [])
             found["moved" if ledger.departed else "still"] += 1
         return usual

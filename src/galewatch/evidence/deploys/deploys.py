@@ -326,7 +326,7 @@ class Deploys:
     ) -> tuple[History, VersionLedger]:
         """`is_urgent` if samples or a retraction may have changed the past."""
         slot = self._world.targets["service"][service := self._world.subject_name(series, "service")]
-        review = Review(self._observations, self.pasts, slot, ledger, time)
+        review = Review(self._observations, slot, ledger, time)
         has_repeats = len(changes(history)) < len(history) - 1
         has_ailed = has_repeats and bool(
             ledger.departed

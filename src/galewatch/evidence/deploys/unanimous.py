@@ -9,7 +9,7 @@ import math
 from collections.abc import Sequence
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, first_sample
+from galewatch.evidence.deploys.instance_periods import first_sample
 from galewatch.evidence.deploys.ledger import VersionLedger
 from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice, Headcount, Verdict, bounded, has_proofs
 from galewatch.evidence.deploys.traces import Trace, TraceStanding, awaited_until, traces_at, word_of
@@ -21,15 +21,8 @@ from galewatch.native.table import Rule
 class Review:
     """Gives one service's verdicts at one log time. It calls a judge only for one that is not unanimous."""
 
-    def __init__(
-        self,
-        observations: Readings,
-        pasts: InstanceHistoryReader,
-        service: int,
-        ledger: VersionLedger,
-        time: float,
-    ) -> None:
-        self._given, self._shares, self._time = (observations, pasts, service, ledger), pasts.shares, time
+    def __init__(self, observations: Readings, service: int, ledger: VersionLedger, time: float) -> None:
+        self._given, self._time = (observations, service, ledger), time
         self._judge: VersionJudge | None = None
         self.reported: float | None = None
         """As `VersionLedger.reported`, once it has given a verdict."""
@@ -40,14 +33,13 @@ class Review:
         if may_be_usual and (usual := unanimous_verdict(*self._given, first, notice, self._time)):
             verdict, self.reported = usual
             return verdict
-        self._judge = self._judge or VersionJudge(*self._given, self._shares, self._time)
-        self.reported = self._judge.reported
+        self._judge = self._judge or VersionJudge(*self._given, self._time)
+        self.reported = self._judge.instances.reported
         return self._judge.verdict(first, notice, earlier)
 
 
 def unanimous_verdict(
     observations: Readings,
-    pasts: InstanceHistoryReader,
     service: int,
     ledger: VersionLedger,
     first: DeployNotice,
@@ -65,7 +57,7 @@ def unanimous_verdict(
     if not _has_only_moved(ledger, observations, slots, version, notice.ts):
         return None
     calm_to, headcounts, reported = {}, [], ledger.reported
-    for of, judged in pasts.judged.items():
+    for of, judged in observations.histories.pasts.judged.items():
         subjects, listed = (slots, version) if of == "instance" else ([service], None)
         start = (first.ts, first.position) if listed is None else (-math.inf, 0)
         for name, table, _ in judged:
