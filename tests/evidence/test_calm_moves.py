@@ -25,13 +25,18 @@ class Churn:
             shape,
         )
         self._takes_short_way, self._version, self._made, self._failing = takes_short_way, "v1", 0, set()
+        self._ready_share = 0.9 if seed % 2 else 0.6
         self._instances = [self._new_instance(host) for host in HOSTS[:3]]
         self._patch(is_move=False)
 
     def _new_instance(self, host):
         self._made += 1
         version = {"version": self._version} if self._shape == "listed" else {}
-        return {"id": f"p{self._made}", "host": host, "ready": self._rng.random() < 0.85} | version
+        return {
+            "id": f"p{self._made}",
+            "host": host,
+            "ready": self._rng.random() < self._ready_share,
+        } | version
 
     def _patch(self, is_move):
         stage, service = self.stage, {"id": "cart", "group": "g", "tenant": "t", "version": self._version}
@@ -76,7 +81,8 @@ class Churn:
                 instances.remove(chosen)
                 self._patch(is_move=True)
             case ["flip"]:
-                chosen["ready"] = not chosen["ready"]
+                for instance in rng.sample(instances, rng.randint(1, len(instances))):
+                    instance["ready"] = rng.random() < self._ready_share
                 self._patch(is_move=False)
             case ["fail"]:
                 self._failing.add(chosen["id"])

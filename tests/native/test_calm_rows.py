@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from galewatch.evidence.frames import provenance
+from galewatch.native import table as tables
 from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.frozen import FrozenTable, Scratch
 from galewatch.native.layouts import CLEAR, FIRING
@@ -72,6 +73,7 @@ class Sender:
             START + 9 * rng.random(),
             None,
         )
+        self._held_until = 0.0
         self._variant, self._pod, self._kinship, self._target = rng.choice(
             [
                 (0, 0, 0, 0),
@@ -86,11 +88,13 @@ class Sender:
 
     def samples_until(self, time):
         rng = self._rng
-        while self._due <= time:
+        while self._due <= time and self._held_until <= time:
             ts, value = self._due + rng.choice([0, 0, -0.05, -0.3]), rng.random()
             self._due += self._step_s * (rng.choice([0, 2.4, 2.6, 30, 100]) if self._happens() else 1)
             if self._happens():
                 ts += rng.choice([-200, -20, -3, 4])
+            if self._happens():
+                self._held_until = time + 20  # Its next samples come in order, but late.
             if self._happens() or (self._last and self._last[2] > 5 and rng.random() < 0.6):
                 value = rng.choice([4.5, 7.0, 7.0, 10.0, 10.0, math.nan])
             if self._happens():
@@ -118,7 +122,7 @@ def disturb(table, choice, slot, time, position):
             return table.end_unanswered(np.array([slot]), time, time, position).tolist()
         case 5:
             return table.set_rules(*(rule._replace(scrape_s=2.0 - rule.scrape_s) for rule in table.rules))
-    return None
+    return table.give_back_room()
 
 
 def compare(shape, seed):
@@ -147,7 +151,8 @@ def compare(shape, seed):
 
 
 @pytest.mark.parametrize("shape", TABLES)
-def test_calm_rows_change_nothing(shape):
+def test_calm_rows_change_nothing(shape, monkeypatch):
+    monkeypatch.setattr(tables, "FREE_ROWS_MAX", 0)
     forms = sum((compare(TABLES[shape], seed) for seed in range(12)), Counter())
     assert 0.3 * forms["rows"] < forms["calm"] < 0.95 * forms["rows"]
     assert forms["chunks"]
@@ -160,3 +165,16 @@ def test_a_row_with_only_healthy_samples_needs_no_full_row_and_no_chunk():
         folded.fold([(1 + step * SLOTS + slot, slot, time, 0.1, 0, 0, 0, 0) for slot in range(SLOTS)], time)
     native = folded.table.native
     assert (native.used, native.calm_rows.used, native.chunks.used) == (1 + 1, 1 + SLOTS, 1)
+
+
+def test_the_full_rows_of_a_backlog_are_given_back(monkeypatch):
+    monkeypatch.setattr(tables, "FREE_ROWS_MAX", 4)
+    folded, used = Folded(TABLES["an instance's"], has_calm_rows=True), []
+    for step, late_s in enumerate([0, 0, 30, 30, 0, 0, 0]):
+        ts = START + 40.0 * step
+        folded.fold(
+            [(1 + step * SLOTS + slot, slot, ts, 0.1, 0, 0, 0, 0) for slot in range(SLOTS)], ts + late_s
+        )
+        folded.table.give_back_room()
+        used.append(folded.table.native.used - 1)
+    assert (used[1], used[3], used[-1]) == (1, SLOTS, 1)

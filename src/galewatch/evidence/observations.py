@@ -189,6 +189,8 @@ class Observations(Readings):
         self._waiting.expire(time)
         self.histories.unlisted.expire(time)
         self._surveyor.go_by(view, self.tables)
+        for _, _, table in self.tables:
+            table.give_back_room()
 
     # Facts
 

@@ -12,11 +12,12 @@ enum { REST_BYTES_MAX = 10 * CALM_WORDS_MAX };
 static uint32_t take_item(struct pool *pool, int64_t size) {
     const uint32_t number = pool->free ? pool->free : pool->used++;
     if (pool->free) pool->free = *(uint32_t *)(pool->items + number * size);
+    pool->held++;
     return number;
 }
 
 static void free_item(struct pool *pool, int64_t size, uint32_t number) {
-    *(uint32_t *)(pool->items + number * size) = pool->free, pool->free = number;
+    *(uint32_t *)(pool->items + number * size) = pool->free, pool->free = number, pool->held--;
 }
 
 static struct chunk *chunk_at(const struct table *t, uint32_t number) { return (struct chunk *)t->chunks.items + number; }
@@ -178,5 +179,19 @@ void shrink_row(struct table *t, int64_t slot) {
 
 int64_t expand_slots(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) expand(t, slots[at]);
+    return 0;
+}
+
+// Moves the full rows to the start of other memory, which is all zeros and has as much room.
+int64_t move_full_rows(struct table *t, char *rows) {
+    int64_t used = 1;
+    for (int64_t slot = 0; slot < t->slots; slot++) {
+        if (calm_row_of(t, slot)) continue;
+        for (uint32_t *link = &t->first[slot]; *link;) {
+            struct row *moved = memcpy(rows + used * t->stride, row_at(t, *link), t->stride);
+            *link = used++, link = &moved->next;
+        }
+    }
+    t->rows = rows, t->used = used < 2 ? 2 : used, t->free = used < 2, t->last_found = 0;  // It has been used.
     return 0;
 }

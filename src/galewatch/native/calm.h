@@ -47,7 +47,7 @@ struct chunk {
 // Item 0 is none. A free item begins with the number of the next.
 struct pool {
     char *items;
-    int64_t used, capacity, free;
+    int64_t used, capacity, free, held;
 };
 
 static inline int64_t bits_of(double number) {

@@ -43,6 +43,8 @@ _SLOTS_PER_BLOCK = 64
 _CALM_ROW, _CHUNK = np.dtype("V128"), np.dtype("V64")
 _CHUNKS_PER_ROW = 3
 """There is room for so many. A row that finds none left stays full."""
+FREE_ROWS_MAX = 8192
+"""A table gives back the memory of its free full rows once they are so many, and most of all."""
 _FEW = 16
 """For so many items a loop is quicker than a call into NumPy."""
 _pack_slot = struct.Struct("q").pack
@@ -89,7 +91,7 @@ class _Rule(ctypes.Structure):
 
 
 class _Pool(ctypes.Structure):
-    _fields_ = ("items", c_void_p), *((name, c_int64) for name in ("used", "capacity", "free"))
+    _fields_ = ("items", c_void_p), *((name, c_int64) for name in ("used", "capacity", "free", "held"))
 
 
 class _NativeTable(ctypes.Structure):
@@ -190,6 +192,7 @@ _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
 _load_rows = _of_table("load_rows", c_void_p, c_int64)
 _is_calm = _of_table("is_calm", c_int64)
+_move_full_rows = _of_table("move_full_rows", c_void_p)
 _expand = _of_slots("expand_slots")
 _forget = _of_slots("forget")
 _set_records = _of_slots("set_records", c_void_p)
@@ -383,6 +386,18 @@ class ConditionTable:
     def _hold(self, capacity: int) -> None:
         rows = _with_room(self.rows[: self.native.used], capacity, on_huge_pages=True)
         self.native.rows, self.native.capacity = rows.ctypes.data, capacity
+        self._keep(rows)
+
+    def give_back_room(self) -> None:
+        """Frees the memory of full rows that are calm again, as nearly all are after a sender's backlog."""
+        native = self.native
+        full = native.held - native.calm_rows.held
+        if native.used - full > max(FREE_ROWS_MAX, 2 * full):
+            rows = reserved(native.capacity, self.row_type, on_huge_pages=True)
+            _move_full_rows(self.address, rows.ctypes.data)
+            self._keep(rows)
+
+    def _keep(self, rows: Records) -> None:
         self._row_bytes = rows.view(np.uint8).data
         self.rows = rows  # Only now may the old ones go: a capture reads them on another thread.
 
@@ -676,7 +691,7 @@ class ConditionTable:
         native = self.native
         native.used = native.calm_rows.used = native.chunks.used = 1
         native.free = native.calm_rows.free = native.chunks.free = 0
-        native.held = native.further = native.last_found = 0
+        native.held = native.calm_rows.held = native.chunks.held = native.further = native.last_found = 0
         self.first[:] = self.firing[:] = self.owing[:] = 0
         self.load(rows, remembered := self.remembered(), self.records(remembered))
 
