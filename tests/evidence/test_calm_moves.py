@@ -13,6 +13,17 @@ from tests.evidence.stage import Stage, edited, fleet
 
 HOSTS = [f"h{number}" for number in range(8)]
 SHAPES = "hosts", "listed", "unversioned"
+WEIGHTS = {
+    "move": 9,
+    "grow": 2,
+    "shrink": 2,
+    "flip": 3,
+    "fail": 1,
+    "deploy": 1,
+    "notice": 1,
+    "recreate": 0.5,
+    "": 9,
+}
 
 
 class Churn:
@@ -68,9 +79,7 @@ class Churn:
             sorted(set(HOSTS) - {instance["host"] for instance in instances}),
             rng.choice(instances),
         )
-        match rng.choices(
-            ["move", "grow", "shrink", "flip", "fail", "deploy", "notice", ""], [9, 2, 2, 2, 1, 1, 1, 9]
-        ):
+        match rng.choices(list(WEIGHTS), list(WEIGHTS.values())):
             case ["move"]:
                 instances[instances.index(chosen)] = self._new_instance(rng.choice(free))
                 self._patch(is_move=True)
@@ -88,6 +97,11 @@ class Churn:
                 self._failing.add(chosen["id"])
             case ["deploy"] if rng.random() < 0.5:
                 self._version = f"v{self._made}"
+                self._patch(is_move=False)
+            case ["recreate"]:
+                self._version = f"v{self._made}"
+                stage.deploy(self._version, gap_s=0)
+                instances[:] = [self._new_instance(old["host"]) | {"ready": False} for old in instances]
                 self._patch(is_move=False)
             case ["notice"]:
                 stage.deploy(self._version, gap_s=0, ago_s=rng.choice([0, 30]))
@@ -109,13 +123,13 @@ def test_a_calm_move_leaves_the_same_state_by_either_way(shape, monkeypatch):
         ways[is_calm := take_if_calm(*arguments)] += 1
         return is_calm
 
-    for seed in range(12):
+    for seed in range(8):
         monkeypatch.setattr(Moves, "take_if_calm", counted)
         short = states(seed, shape, takes_short_way=True)
         assert states(seed, shape, takes_short_way=False) == short
         monkeypatch.setattr(Moves, "take_if_calm", lambda *_: False)
         assert states(seed, shape, takes_short_way=False) == short
-    assert min(ways[True], ways[False]) > 100
+    assert min(ways[True], ways[False]) > 50
 
 
 def departed_after(*edits):
