@@ -562,6 +562,13 @@ BUGS = [
         {"share_row(of, share.slot, share.row)": 'share_row(of, share.slot, b"")'},
     ),
     Bug(
+        "seal only the series whose state has changed",
+        "restores",
+        RESTORES_WRONGLY,
+        "evidence/stored/capture.py",
+        {"for signal, slots in self._occupied:": "for signal, slots in ():"},
+    ),
+    Bug(
         "leave operators' keys out of the checkpoint",
         "restores",
         RESTORES_WRONGLY,
