@@ -12,7 +12,7 @@ from galewatch.policy.world import Need, World
 from galewatch.replica.causes.graph import Graph
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
-from galewatch.replica.causes.suspects import Surveyor
+from galewatch.replica.causes.surveyor import Surveyor
 from galewatch.replica.causes.weighing import weigh
 
 POLICY = parse_policy(default_policy_text())

@@ -29,7 +29,8 @@ from galewatch.replica.causes.bulletins import Bulletin, Editions, Holdings, has
 from galewatch.replica.causes.graph import Graph, Rewiring
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
-from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
+from galewatch.replica.causes.survey import Heard, Survey
+from galewatch.replica.causes.surveyor import Surveyor
 
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
 SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50

@@ -7,7 +7,7 @@ from galewatch.gate.records import Proposal
 from galewatch.gate.state.roster import replica_name
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.beliefs.outcomes import Outcomes
-from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.causes.survey import Survey
 from galewatch.replica.lineage import Belief, Recent
 from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.replica.voting import turns

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.gate.records import Proposal
-from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.causes.survey import Survey
 from galewatch.replica.reasoner import Question, Seat
 from galewatch.replica.voting.prospects import NeedProspect
 

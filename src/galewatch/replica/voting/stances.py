@@ -35,7 +35,7 @@ from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.beliefs.foresight import LEAD_S
 from galewatch.replica.beliefs.steps import Change, PastEvidence
 from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, SurveyPace
-from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.causes.survey import Survey
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 from galewatch.replica.voting import turns
 from galewatch.replica.voting.alarms import Alarms
