@@ -34,7 +34,9 @@ def two_fail(attested, index):
 
 
 @pytest.mark.parametrize("shards", [0, 2])
-@pytest.mark.parametrize("deadly", [(Statements, "hear"), (Frame, "columns_of")], ids=["fact", "decoder"])
+@pytest.mark.parametrize(
+    "deadly", [[(Statements, "hear")], [(Frame, "columns_of"), (Frame, "opened")]], ids=["fact", "decoder"]
+)
 def test_gates_pass_a_batch_that_ends_their_processes(rig, monkeypatch, shards, deadly):
     def die(*_):
         raise Death
@@ -42,7 +44,8 @@ def test_gates_pass_a_batch_that_ends_their_processes(rig, monkeypatch, shards, 
     before, attested = rig.gate.checkpoint(), Attested(index=100)
     entry = rig.entry(Kind.EVENTS, *frame_of(rig, burn_in(rig, 1)))
     with monkeypatch.context() as patch:
-        patch.setattr(*deadly, die)
+        for step in deadly:
+            patch.setattr(*step, die)
         for _ in range(3):
             rig.gate = Gate(before, shards=shards)
             fold = GateFold("n1", attested, rig.gate, History(), 0, range(0))

@@ -9,6 +9,7 @@ import json
 import shutil
 import sys
 import time
+from collections import Counter
 from contextlib import nullcontext, suppress
 from itertools import permutations
 from unittest import mock
@@ -17,6 +18,8 @@ from unittest.mock import AsyncMock
 from galewatch.cluster.config import ZONES
 from galewatch.discovery.follower import SourceFollower
 from galewatch.errors import InvalidInput
+from galewatch.frame_cache import shared_file
+from galewatch.frame_cache.client import PATIENCE_S, CacheClient
 from galewatch_lab.check.record import OperatorRequest, Restore
 from galewatch_lab.fleet.target import MockTarget
 from galewatch_lab.simulation.changes import Changes
@@ -139,6 +142,55 @@ async def feeders_stall(stage, _):
         for host in stage.log_hosts:
             host.processes["replicas"].pause(0.8)
         await asyncio.sleep(1.2)
+
+
+async def caches_fail(stage, nemesis):
+    """One zone's caches form a tree of three levels. Each in turn is killed, paused or cut off from the
+    others, and no worker may wait long for its frames."""
+    timeline, waits, shared = stage.timeline, [], Counter()
+    read, mapped = CacheClient._read, shared_file.mapped
+
+    async def timed_read(client, *indexes):
+        began = timeline.now
+        try:
+            return await read(client, *indexes)
+        finally:
+            waits.append(timeline.now - began)
+
+    def counted(address):
+        shared[current().host.name] += 1
+        return mapped(address)
+
+    others = [stage.add_host(stage.new_machine(0, holds_log=False)) for _ in range(3)]
+    for host in others:
+        await stage.clients.order(
+            "POST", "machines", {"machine": address(stage.machines[host.name]), "zone": 0}
+        )
+    zone = [host for host in stage.hosts if stage.machines[host.name].zone == 0]
+    await _until(stage, lambda: sum("cache" in host.processes for host in zone) > 2)
+    with (
+        mock.patch.object(CacheClient, "_read", timed_read),
+        mock.patch.object(shared_file, "mapped", counted),
+    ):
+        for fault in timeline.rng.sample(["kill", "pause", "cut"], 3):
+            cache = timeline.rng.choice(
+                [host.processes["cache"] for host in zone if "cache" in host.processes]
+            )
+            if fault == "kill":
+                cache.host.crash(cache)
+            elif fault == "pause":
+                cache.pause(5)
+            else:
+                stage.network.cuts |= nemesis._links(others[:1], others[1:])
+            await asyncio.sleep(5)
+            stage.network.cuts.clear()
+        await asyncio.sleep(2)
+        shared.clear()
+        await asyncio.sleep(3)
+    if max(waits) > PATIENCE_S + 1 or not shared:
+        raise Broken(
+            f"frames came late: after {max(waits):.1f} s, and in the end {shared.total()} from caches"
+        )
 
 
 async def groups_move(stage, _):
@@ -349,6 +401,7 @@ STORMS = {
     executor_restarts: Scope.SYSTEM,
     actuator_moves: Scope.SYSTEM,
     feeders_stall: Scope.SYSTEM,
+    caches_fail: Scope.SYSTEM,
     groups_move: Scope.SYSTEM,
     rolling_restart: Scope.SYSTEM,
     worker_falls_silent: Scope.SYSTEM,

@@ -1,6 +1,4 @@
-"""What a cache answers: to other caches by calls, and to its own machine's processes over a Unix socket."""
-
-import struct
+"""What a cache answers to other caches, and to its own machine's processes."""
 
 import msgspec
 
@@ -22,8 +20,15 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True):
 CHUNK: Method[int, Chunk | None] = Method("cache.chunk", int, Chunk | None)
 """Asks for a chunk that covers this index."""
 
-WANTED = struct.Struct("q")
-"""A process of the same machine sends the index of a committed entry."""
-OPENED = struct.Struct("qq")
-"""The cache answers with a chunk's first and last index, and the descriptor of a file in memory that has its
-opened frames."""
+
+class SharedChunk(msgspec.Struct, frozen=True, array_like=True):
+    """Says where a chunk's opened frames are: in a file in memory, which the cache holds open for a while."""
+
+    first_index: int
+    last_index: int
+    file: bytes
+    """See `shared_file.py`."""
+
+
+SHARE: Method[int, SharedChunk | None] = Method("cache.share", int, SharedChunk | None)
+"""A process of the same machine asks for a chunk that covers the index of a committed entry."""

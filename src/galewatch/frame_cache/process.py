@@ -5,8 +5,6 @@ It fetches a chunk when it is asked for one, and then the next, so that it stays
 
 import asyncio
 import contextlib
-import socket
-import struct
 import sys
 import time
 from functools import partial
@@ -16,12 +14,11 @@ from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.frame_cache import api
-from galewatch.frame_cache.api import Chunk
+from galewatch.frame_cache.api import Chunk, SharedChunk
 from galewatch.frame_cache.sources import NearSource, chunk_from_log, parent_of
 from galewatch.frame_cache.store import ChunkStore, Held
 from galewatch.log import passes
 from galewatch.log.client import LogClient
-from galewatch.wire import local
 from galewatch.wire.rpc import Link, Server
 
 PARENTS_PATIENCE_S = api.WAIT_S + 0.6
@@ -43,9 +40,11 @@ class FrameCache:
         self._tasks = asyncio.TaskGroup()
 
     async def run(self) -> None:
-        (server := Server(self._local_machine)).on(api.CHUNK, self._chunk_for_child)
+        server = Server(self._local_machine)
+        server.on(api.CHUNK, self._chunk_for_child)
+        server.on(api.SHARE, self._share)
         async with self._tasks:
-            for job in self._look_around(), server.serve(Port.CACHE), self._accept_readers():
+            for job in self._look_around(), server.serve(Port.CACHE):
                 self._tasks.create_task(job)
 
     async def _look_around(self) -> NoReturn:
@@ -113,23 +112,9 @@ class FrameCache:
                 return held.chunk
         return None
 
-    async def _accept_readers(self) -> NoReturn:
-        with local.listener(self._local_machine, Port.CACHE) as listener:
-            listener.setblocking(False)
-            while True:
-                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-                self._tasks.create_task(self._serve_reader(connection))
-
-    async def _serve_reader(self, connection: socket.socket) -> None:
-        """A reader asks for one chunk at a time, and so the socket always has room for the answer."""
-        with connection, contextlib.suppress(OSError, struct.error):  # The second is the end of the stream.
-            while local.accepts(connection):
-                wanted = await asyncio.get_running_loop().sock_recv(connection, api.WANTED.size)
-                (index,) = api.WANTED.unpack(wanted)
-                # A fetch that began before the entry was committed may end without it.
-                if not (held := await self._held(index) or await self._held(index)):
-                    return
-                chunk, file = held.chunk, await held.opened()
-                answer = api.OPENED.pack(chunk.first_index, chunk.last_index)
-                socket.send_fds(connection, [answer], [file.descriptor])
-                del held, chunk, file  # An idle reader must not keep them.
+    async def _share(self, index: int) -> SharedChunk | None:
+        """It tries twice, since a fetch that began before the entry was committed may end without it."""
+        if not (held := await self._held(index) or await self._held(index)):
+            return None
+        file = await asyncio.shield(held.opened())
+        return SharedChunk(held.chunk.first_index, held.chunk.last_index, file.address)

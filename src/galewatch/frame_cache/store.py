@@ -1,15 +1,12 @@
 """The chunks that a cache holds."""
 
 import asyncio
-import os
-import weakref
 from bisect import bisect_right, insort
 from collections import deque
 from dataclasses import dataclass
-from functools import partial
 
-from galewatch import memfd
 from galewatch.frame_cache.api import Chunk
+from galewatch.frame_cache.shared_file import SharedFile
 from galewatch.frame_cache.sources import opened
 from galewatch.log import passes
 
@@ -21,29 +18,19 @@ CHUNKS_MAX = 2000
 OPENED_ROW_BYTES = 10
 
 
-class OpenedFile:
-    """A file in memory with a chunk's opened frames. It is closed once nothing refers to it."""
-
-    def __init__(self, chunk: Chunk) -> None:
-        self.descriptor = memfd.create("frames")
-        weakref.finalize(self, os.close, self.descriptor)
-        with open(self.descriptor, "wb", closefd=False) as file:
-            file.write(opened(chunk.frames))
-
-
 @dataclass(eq=False)
 class Held:
     chunk: Chunk
     since: float
     size: int
     """The chunk and its opened frames take about so many bytes together."""
-    opening: asyncio.Future[OpenedFile] | None = None
+    opening: asyncio.Future[SharedFile] | None = None
     """It begins when a process of this machine first asks for the chunk."""
 
-    def opened(self) -> asyncio.Future[OpenedFile]:
+    def opened(self) -> asyncio.Future[SharedFile]:
         if self.opening is None:
             rows = sum(frame.count for frame in self.chunk.frames)
-            self.opening = passes.begin(partial(OpenedFile, self.chunk), rows)
+            self.opening = passes.begin(lambda: SharedFile(opened(self.chunk.frames)), rows)
         return self.opening
 
 

@@ -1,4 +1,4 @@
-"""A machine's processes reach its own log over a Unix socket, because they read every entry from it.
+"""A machine's processes reach its own log and cache over Unix sockets, because they ask for every entry.
 
 The bytes never touch a network, so they need no encryption. In place of certificates, each side has the
 kernel confirm that the other runs as the same user, who can read the machine's key anyway. The greeting is
@@ -78,7 +78,7 @@ def accepts(connection: socket.socket) -> bool:
 
 
 def _is_offered(local_machine: LocalMachine, port: Port) -> bool:
-    return bool(port == Port.LOG and local_machine.instance and sys.platform == "linux")
+    return bool(port in (Port.LOG, Port.CACHE) and local_machine.instance and sys.platform == "linux")
 
 
 def _address(local_machine: LocalMachine, port: Port) -> str:

@@ -53,12 +53,10 @@ class _PerProcess(UserDict[str, Any]):
 
 async def _oversee(role: str, local_machine: LocalMachine, *_watching: object) -> None:
     """The host starts processes. A supervisor adds more of a role, and may end one for good."""
-    supervisor, program, role = (
-        current(),
-        current().host.programs.get(role),
-        label(role, local_machine.number),
-    )
-    if local_machine.number and program:
+    supervisor, is_added = current(), local_machine.number or role == "cache"
+    program = supervisor.host.programs.get("machine" if role == "cache" else role)  # It serves any role.
+    role = label(role, local_machine.number)
+    if is_added and program:
         supervisor.host.add(role, program)
     try:
         await asyncio.Future[None]()
@@ -110,6 +108,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "galewatch.node.children.run": _oversee,
         "galewatch.wire.instances._live": _PerProcess(),
         "galewatch.wire.local._is_offered": lambda *_: False,
+        "galewatch.frame_cache.store.KEPT_S": 1.0,  # Readers then also miss, and few real files are open.
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.process.Folder": open_folder,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import re
+from pathlib import Path
 
 import psutil
 import pytest
@@ -123,6 +124,29 @@ def test_only_the_shards_of_a_lost_machine_move_and_they_return_with_it(cluster,
     eventually(lambda: all(map(has_ended, lost.values())), "the old shards to end")
     assert cluster.ended(cluster.decided("drain_host", host)) == "done"
     assert shards_on_n6(cluster) and "disagrees" not in said_by(cluster, "n1")
+
+
+def test_shards_go_on_while_caches_are_paused_or_dead(cluster):
+    """The cache of n6 reads from that of n1."""
+
+    def maps_a_file_of_its_cache():
+        cluster.send(samples("hw_errors", 0, count=1, host="h42"))
+        with contextlib.suppress(LookupError, OSError):
+            held = {
+                path.stat().st_ino for path in Path(f"/proc/{cluster.process('n6', 'cache')}/fd").iterdir()
+            }
+            maps = Path(f"/proc/{parts[shard].pid}/maps").read_text().splitlines()
+            return any("memfd:frames" in line and int(line.split()[4]) in held for line in maps)
+        return False
+
+    shard, parts = shards_on_n6(cluster)[0], parts_on(cluster, "n1") | parts_on(cluster, "n6")
+    for owner, host in ("n1", "h41"), ("n6", "h51"):
+        eventually(maps_a_file_of_its_cache, "the cache to serve")
+        with suspended(cache := psutil.Process(cluster.process(owner, "cache"))):
+            acts_with(cluster, "n1", host)
+        cache.kill()
+    eventually(maps_a_file_of_its_cache, "a new cache to serve")
+    assert not any(map(has_ended, parts.values()))
 
 
 def test_a_shard_that_is_killed_is_replaced_by_itself(cluster):

@@ -232,8 +232,6 @@ class Frame:
     def opened(frames: Sequence["Frame"]) -> list[tuple[bytes, bytes, int]]:
         """Returns each frame's plain columns and its optional ones, packed but not compressed, and a bit for
         each optional column that it has. They hold what the fold reads, with one row for each position."""
-        if not frames:
-            return []
         plain: Any = zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
         opened = []
         for frame, columns in zip(frames, plain, strict=True):

@@ -30,7 +30,7 @@ class OpenedRun(NamedTuple):
     def read(cls, entries: Sequence[Entry]) -> "OpenedRun":
         """It raises whenever `Samples.read` would."""
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
-        opened = Frame.opened(frames)
+        opened = Frame.opened(frames) if frames else []
         sizes = [len(plain) + len(optional) for plain, optional, _ in opened]
         offsets = accumulate(sizes, initial=_COUNT_BYTES + len(frames) * FRAME.itemsize)
         table = [

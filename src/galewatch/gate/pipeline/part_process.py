@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 from galewatch.cluster.config import LocalMachine
 from galewatch.evidence.frames.opened import OpenedRun
-from galewatch.frame_cache.client import FrameReader, start_cache
+from galewatch.frame_cache.client import CacheClient, start_cache
 from galewatch.gate import checkpoint
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
@@ -92,7 +92,11 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
                 opening.clear()
                 queries.publish(dealer.set_aside(*entries))
             case Run(entries):
-                opened = await opening.pop(entries[0].index) if entries[0].index in opening else None
+                opened = (
+                    await plumbing.meanwhile(ahead)
+                    if (ahead := opening.pop(entries[0].index, None))
+                    else None
+                )
                 if following := next((run for run in waiting if isinstance(run, Run)), None):
                     opening[following.entries[0].index] = following.begin_reading(OpenedRun.read)
                 queries.publish(dealer.apply(entries, opened))
@@ -131,7 +135,7 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
         del opening
     del saved
     collector = LockstepCollector() if address.role == "decider" else None
-    frames = FrameReader(plumbing.local_machine, LogClient(plumbing.local_machine))
+    frames = CacheClient(plumbing.local_machine, LogClient(plumbing.local_machine))
     handlers = plumbing.writer.handlers_of_part(address, layout, part)
     pulse.limit_to(LIMITS)
     while True:
@@ -143,7 +147,7 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
                 continue
             message = assembly.decode(DEALER, address, commands.popleft().content)
             if isinstance(message, ShardBatch) and message.plan:
-                await frames.fill(message.plan)
+                await plumbing.meanwhile(frames.fill(message.plan))
             part.receive(DEALER, message)
             del message  # It would keep its frames mapped.
         for sender, waiting in inputs.items():

@@ -7,7 +7,7 @@ import socket
 import threading
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
@@ -24,6 +24,8 @@ from galewatch.wire import gate_parts
 from galewatch.wire.channel import Message
 
 log = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
 
 HEARTBEAT_EVERY_S = 0.25
 ORPHANED_S = 2.0
@@ -89,6 +91,12 @@ class Plumbing:
             if condition():
                 return
             await self._is_readable.wait()
+
+    async def meanwhile(self, job: Awaitable[Result]) -> Result:
+        """Takes in messages until the job is done. The loop would spin on any that were left unread."""
+        (task := asyncio.ensure_future(job)).add_done_callback(lambda _: self._is_readable.set())
+        await self.until(task.done)
+        return task.result()
 
     def begin(self, request: Request, handlers: Handlers) -> None:
         """The handler takes its first step in the next call of `until`."""
