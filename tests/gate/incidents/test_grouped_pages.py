@@ -66,6 +66,12 @@ def test_a_shared_page_goes_as_itself_just_where_it_names_an_outsider():
     assert rig.at() == rig.at("web") == {INCIDENT}
 
 
+def test_a_budget_that_blocks_two_racks_at_once_is_one_page():
+    rig = RackRig()
+    fail(rig, *A, *RACKS["b"])
+    assert len(rig.incidents()) == 2 and list(rig.pages) == [BUDGET] == list(rig.at())
+
+
 def test_a_page_that_was_sent_is_resolved_only_once_the_incidents_has_been_taken():
     rig = awaiting_approval(*A[:2])
     rig.deliver()

@@ -59,7 +59,8 @@ class IncidentPages:
         sent, replaced_by = set[str](), dict[str, int]()
         for name, incident in sorted(audience.items()):
             former = earlier.replaced_by.get(name, 0) if earlier else 0
-            if earlier and former and former != incident:
+            # An incident's page that this round has yet to raise need not hand anything over.
+            if earlier and former and former != incident and self._is_sent(former, name):
                 sent.add(name)
                 incident = incident if earlier.stands_at(name) else former
             elif not incident or (earlier and name in earlier.sent_to and not self.stands(incident, name)):
@@ -67,6 +68,10 @@ class IncidentPages:
             if incident:
                 replaced_by[name] = incident
         return sent, replaced_by
+
+    def _is_sent(self, incident: int, name: str) -> bool:
+        page = self._listing.standing_page(incident_key(incident).text)
+        return page is not None and name in page.sent_to
 
     def stands(self, incident: int, name: str) -> bool:
         """Tells whether a receiver has taken the incident's page."""
