@@ -26,6 +26,8 @@ The second idea was never to take back a page that had been sent. It needs no ha
 
 Pages that 0.9.0 raised are left as they are, so an upgrade resolves nothing and sends nothing again.
 
+At first a page that an outsider joined always kept the incident's page until it had been taken itself. So one alarm on twenty racks sent the budget's page and also an incident's, for whichever rack's hosts came first in that round. An old test of that very alarm caught it. An incident's page that has yet to be raised now hands nothing over.
+
 A trigger for an open incident notifies nobody at PagerDuty, so a new kind of page gets a new episode there. But the first kinds of one failure arrive seconds apart, and that would ring twice for one cause. An episode that is under a minute old is therefore kept.
 
 ## Holds on an incident
@@ -49,6 +51,8 @@ A retry is a mark on the target, and starts nothing. It takes the step out of th
 | Finding incidents and members, in the commons | 2.5% |
 | Reporting failures, in the deciders | 0.6% |
 | Reading the failing values, in the shards | 1.6% |
+
+In a replay of the hard storm at the brief's size, which is mostly bad deploys, the values take 1.0 to 1.5% of a gate and the incidents 0.4%. Reading a symptom's values only once a minute gained nothing that could be measured, since nearly every reading is at its onset.
 
 A calm fleet pays for one empty set in each decider's round. Services and tenants pay one insertion into a set for each status, and the reading of their values.
 

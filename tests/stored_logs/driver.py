@@ -9,7 +9,7 @@ import msgspec
 from galewatch.capture import sections_in
 from galewatch.evidence import rations
 from galewatch.evidence.deploys import instance_periods, timeline, unlisted
-from galewatch.gate.commons import hold_orders
+from galewatch.gate.commons import hold_orders, incidents
 from galewatch.gate.commons.paging import listing, notices, pages
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.decider import fences
@@ -29,6 +29,7 @@ _LIMITS = {
     "holds with selectors": (vars(hold_orders), "SELECTORS_MAX"),
     "waiting notices": (vars(notices), "WAITING_MAX"),
     "targets in a piece of the outline": (vars(summarize_inventory), "TARGETS_PER_PIECE"),
+    "failing hosts that open an incident": (vars(incidents), "OPENS_AT_HOSTS"),
     "standing pages": (vars(pages), "STANDING_MAX"),
     "resolved pages": (vars(listing), "RESOLVED_MAX"),
     **{f"spare {subject} slots": (slots.SPARE_MIN, subject) for subject in slots.SPARE_MIN},

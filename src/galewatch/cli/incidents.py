@@ -62,7 +62,7 @@ def _in_words(incident: Json) -> str:
     parts += [
         f"{count:,} awaiting approval of {kind}" for kind, count in incident["awaiting_by_kind"].items()
     ]
-    parts += [f"{count:,} no better after {kind}" for kind, count in incident["halted_by_kind"].items()]
+    parts += [f"{count:,} halted after {kind}" for kind, count in incident["halted_by_kind"].items()]
     parts += [f"{count:,} blocked by {rule}" for rule, count in incident["blocked"].items()]
     parts += [f"{incident['services']:,} services"] if incident["services"] else []
     parts += ["on hold"] if incident["held"] else []

@@ -3,6 +3,7 @@
 import pytest
 
 from galewatch.gate import records
+from galewatch.gate.view.listings import ListingRequest, listed
 from galewatch.log.entries import RESTRAINT_PLACES, Kind
 from galewatch.log.ledger import restraints
 from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry
@@ -64,6 +65,9 @@ def test_a_cancel_vetoes_each_as_a_single_one_would_and_a_scope_narrows_it():
     rig.vote_for_all()
     assert [act.target for act in rig.live.values()] == A[3:]
     assert rig.incidents()[0].blocked == {"operator": 3}
+    assert (
+        listed(rig.gate.view, ListingRequest(0, "blocked", "", 0, 1)).rows[0].note == "drain, by ada's veto"
+    )
 
 
 def test_a_hold_covers_a_later_member_before_anything_is_decided_and_outlasts_the_close():

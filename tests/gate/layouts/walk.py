@@ -16,6 +16,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
+from galewatch.gate.commons import incidents
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.log.entries import Kind
 from galewatch.native.table import ConditionTable
@@ -73,6 +74,7 @@ def shrink_limits(monkeypatch):
         monkeypatch.setitem(rations.RATIONS, name, small)
     monkeypatch.setattr(rations, "SERVICES_PER_LIMIT", 20)
     monkeypatch.setattr(summarize_inventory, "TARGETS_PER_PIECE", 5)
+    monkeypatch.setattr(incidents, "OPENS_AT_HOSTS", 2)
     for of in slots.SPARE_MIN:
         monkeypatch.setitem(slots.SPARE_MIN, of, 3)
     short = Counter()
@@ -137,7 +139,7 @@ class WideWalk(Walk):
     def step(self):
         weights = {
             **{self.scrapes: 8, self.turn: 5, self.alert: 2, self.facts: 2, self.new_labels: 0.5},
-            **{self.follow_through: 3},
+            **{self.follow_through: 3, self.order_an_incident: 2},
             **{self.deploy: 3, self.roll_out: 3, self.strangers: 1},
             **{self.vote: 8, self.blame: 1, self.execute: 5, self.order: 3, self.veto: 1, self.resume: 2},
             **{self.wait: 2, self.retract: 1, self.fail: 0.4, self.new_policy: 0.5},
@@ -408,6 +410,19 @@ class WideWalk(Walk):
             self.rig.record(
                 records.Request(undo, act.need.target, self.rig.head, {}, True, key=str(self.rig.head))
             )
+
+    def order_an_incident(self):
+        rig, pick, (kind, _, target) = self.rig, self.rng.choice, self.need()
+        incident = pick(sorted(rig.gate.memory.incidents.by_id)[-2:] or [1])
+        orders = [
+            records.IncidentOrder(
+                incident, pick(["approve", "cancel", "retry"]), kind, rig.head, pick([None, 1])
+            ),
+            records.Hold("host", "", True, pick([None, kind]), incident=incident, expires_s=pick([20, 100])),
+            records.Hold("host", "", False, incident=incident),
+            records.Retry(kind, target, rig.head),
+        ]
+        rig.record(pick(orders))
 
     def wait(self):
         self.rig.wait(self.rng.choice([0.02, 0.3, 0.3, 4, 4, 31, 130, 1000]))

@@ -231,7 +231,9 @@ class _Cluster(Backtest):
             Started(f"{act.kind} {act.target}", round(at_s, 3)) for act, at_s in self._started.values()
         ]
         listed = self._gate.view.memory.pages.listed
-        pages = {key: page.summary for key, page in sorted(listed.items()) if not page.resolved}
+        pages = {
+            key: page.summary for key, page in sorted(listed.items()) if page.for_pager and not page.resolved
+        }
         wrong, why = [], []
         if expected.actions is not None and not self._are_in_order(expected.actions, started):
             wrong.append("actions")

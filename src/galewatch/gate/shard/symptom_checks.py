@@ -128,9 +128,9 @@ def failing_values(found: Premises, symptoms: Symptoms | None, told: NeedStatus)
 
 def _firing(table: ConditionTable, slot: int, variants: Container[tuple[int, int]] | None) -> Iterator[float]:
     """Yields the newest value of each of a series' variants that fires."""
-    number = table.first_full_row(slot)
+    number, rows = table.first_full_row(slot), table.rows
     while number:
-        row = table.rows[number]
-        if row["flags"] & FIRES and (variants is None or (row["variant"], row["pod"]) in variants):
-            yield row["value"].item(-1)
-        number = row["next"]
+        is_own = variants is None or (rows["variant"].item(number), rows["pod"].item(number)) in variants
+        if is_own and rows["flags"].item(number) & FIRES:
+            yield rows["value"].item(number, -1)
+        number = rows["next"].item(number)

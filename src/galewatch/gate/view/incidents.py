@@ -46,7 +46,7 @@ class TargetStatus(NamedTuple):
     def notes(self) -> list[str]:
         return [
             *(f"{kind} awaits approval" for kind in self.awaiting),
-            *(f"{kind} did not help" for kind in self.halted),
+            *(f"{kind} failed or did not help" for kind in self.halted),
             *(f"blocked by {rule}" for rule in self.blocked),
         ]
 

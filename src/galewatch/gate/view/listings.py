@@ -11,7 +11,7 @@ from galewatch.gate.state.pages import targets_of
 from galewatch.gate.view.prospects import covers
 from galewatch.gate.view.view import GateView
 from galewatch.policy.schema import Target
-from galewatch.policy.world import split_key, target_key
+from galewatch.policy.world import Need, split_key, target_key
 from galewatch.wire.methods import Method
 
 T = TypeVar("T")
@@ -79,11 +79,20 @@ def listed(view: GateView, wanted: ListingRequest) -> Listing:
         Row(
             actions[need.kind].target if need.kind in actions else None,
             need.target,
-            f"{need.kind}, by {rules[need]}" if need in rules else need.kind,
+            f"{need.kind}, by {_blocker_of(view, need)}" if need in rules else need.kind,
         )
         for need in wanted.part_of(list(needs))
     ]
     return Listing(len(needs), rows)
+
+
+def _blocker_of(view: GateView, need: Need) -> str:
+    """Names the rule that blocks a need or, for a veto, whose that is."""
+    rule, action = view.blockers[need], view.kinds.policy.actions.get(need.kind)
+    placed = view.memory.controls.placed_on(action.target, need.target, need.kind) if action else ()
+    if rule != "operator" or not placed:
+        return rule
+    return f"{placed[0].hold.author}'s {'veto' if placed[0].hold.is_veto else 'hold'}"
 
 
 def with_standings(view: GateView, hosts: Listing) -> Listing:

@@ -16,7 +16,7 @@ const failing = (incident) => `${number(incident.failing)} of ${counted(incident
 const fates = (incident) => [
   ...each(incident.acted_by_kind, "under"),
   ...each(incident.awaiting_by_kind, "awaiting approval of"),
-  ...each(incident.halted_by_kind, "no better after"),
+  ...each(incident.halted_by_kind, "halted after"),
   ...each(incident.blocked, "blocked by"),
 ];
 
@@ -82,7 +82,7 @@ function Fates({ incident }) {
     aside=${incident.services > 0 && html`<span class="quiet">and ${counted(incident.services, "service")}</span>`}>
     ${rows(incident.awaiting_by_kind, "awaiting approval of", may("approve") && ((kind, count) =>
       [button("approve", "Approve", kind, count, "primary"), button("cancel", "Cancel", kind, count)]))}
-    ${rows(incident.halted_by_kind, "no better after", may("operate") && ((kind, count) => button("retry", "Retry", kind, count)))}
+    ${rows(incident.halted_by_kind, "halted after", may("operate") && ((kind, count) => button("retry", "Retry", kind, count)))}
     ${rows(incident.blocked, "blocked by")}
     ${rows(incident.acted_by_kind, "under")}
     <${Row} to=${targetHref("rack", incident.scope.rack)} title=${html`<span class="onward">Every host in the rack</span>`} />

@@ -36,7 +36,8 @@ class Outcomes:
             for kind, finished in sorted(standing.finished.items())
         ]
         lines += [
-            f"{kind} is {'half undone' if kind in standing.half_undone else 'in force'} on {need.target}"
+            f"{kind} is in force on {need.target}"
+            + ", but may be taken again" * (kind in standing.half_undone)
             for kind in sorted(standing.in_force)
         ]
         if helped := self._helped.get(need.kind):
