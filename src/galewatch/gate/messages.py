@@ -328,6 +328,24 @@ class TargetSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pool: str = ""
 
 
+class TargetColumns(msgspec.Struct, frozen=True, array_like=True):
+    """Many targets of one sort, as a gate starts or a cluster is founded. Each is new to the arbiter, or else
+    only its `services` have changed. All the bytes are columns of 32-bit numbers, and `TargetSummary` says
+    what they hold. A target that has traits or a pool comes as one of those too."""
+
+    of: Target
+    slots: bytes
+    names: list[str]
+    details: list[bytes]
+    groups: list[str]
+    owners: bytes
+    """These are places in `groups`."""
+    counts: bytes
+    """A service's `serving_hosts`, and for any other target the length of its `services`."""
+    services: bytes = b""
+    racks: list[str] = []
+
+
 class InventorySummaryChange(PartCommand, frozen=True):
     """What one patch changed in the arbiter's inventory summary, or a piece of a whole fleet."""
 
@@ -347,6 +365,8 @@ class InventorySummaryChange(PartCommand, frozen=True):
     leave the little that an inventory summary keeps scattered over twice as much memory."""
     deserted: list[tuple[Target, str]] = []
     """The hosts and services that have lost an instance, whether it was failing or not."""
+    columns: TargetColumns | None = None
+    """They take effect before the `targets`."""
 
 
 open_piece = msgspec.msgpack.Decoder(InventorySummaryChange).decode

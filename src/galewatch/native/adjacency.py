@@ -47,6 +47,13 @@ class Adjacency:
         start = self._start_of[key]
         return self._items[start : start + self._count_of[key]]
 
+    def of_all(self, keys: Integers) -> Integers:
+        """Returns the items of one key after another."""
+        counts = self.counts.take(keys)
+        shifts = (self._starts.take(keys) - counts.cumsum() + counts).repeat(counts)
+        items: Integers = self._items.take(np.arange(len(shifts)) + shifts)
+        return items
+
     def list_of(self, key: int) -> list[int]:
         start = self._start_of[key]
         return self._item_at[start : start + self._count_of[key]].tolist()
@@ -121,9 +128,9 @@ class Placement:
             for table in self._tables:
                 table.make_room(outcome)
 
-    def on_hosts(self, hosts: list[int]) -> bytes:
+    def on_hosts(self, hosts: Integers) -> bytes:
         """Returns 32 bits for each instance of each host in turn: twice the service's slot, and one more if
         the instance is ready."""
-        slots, count = array("q", hosts), sum(map(self._tables[1].counts.data.__getitem__, hosts))
-        _on_hosts(self.address, *slots.buffer_info(), numbers := unfilled_bytes(None, 4 * count))
+        numbers = unfilled_bytes(None, 4 * int(self._tables[1].counts.take(hosts).sum()))
+        _on_hosts(self.address, address(hosts, np.int64, 0), len(hosts), numbers)
         return numbers

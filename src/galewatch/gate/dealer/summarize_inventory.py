@@ -1,14 +1,20 @@
 """Makes the arbiter's inventory summary, and its changes, where the whole `World` is."""
 
-from collections.abc import Iterator, Sequence
-from itertools import islice
+from collections.abc import Collection, Iterator, Sequence
+from itertools import compress, islice, repeat
 
 import msgspec
 import numpy as np
 from msgspec import UNSET
 
-from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, TargetSummary, Trait
-from galewatch.gate.rulebook.inventory_summary import Details, FleetSummary, InventorySummary
+from galewatch.gate.messages import (
+    InstancesMoved,
+    InventorySummaryChange,
+    TargetColumns,
+    TargetSummary,
+    Trait,
+)
+from galewatch.gate.rulebook.inventory_summary import NO_DETAILS, Details, FleetSummary, InventorySummary
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import Numbers
 from galewatch.policy.inventory import Patch
@@ -27,12 +33,53 @@ def inventory_summary_of(world: World) -> InventorySummary:
 
 def pieces(world: World) -> Iterator[InventorySummaryChange]:
     """The whole fleet. The world must not change until the last has been taken."""
-    topology = world.topology
-    for of, slots in topology.targets.items():
-        left = iter(slots)
-        while some := list(islice(left, TARGETS_PER_PIECE)):
-            details = [_details(topology, of, name) for name in some]
-            yield InventorySummaryChange([_outlined(topology, of, name) for name in some], details)
+    return (piece for of in TARGETS for piece in _in_columns(world.topology, of, world.topology.live(of)))
+
+
+def _in_columns(topology: Topology, of: Target, slots: Numbers) -> Iterator[InventorySummaryChange]:
+    for start in range(0, len(slots), TARGETS_PER_PIECE):
+        columns = _columns(topology, of, some := slots[start : start + TARGETS_PER_PIECE])
+        marked = [_outlined(topology, of, name) for name in _with_traits(topology, of, some, columns.names)]
+        yield InventorySummaryChange(marked, columns=columns)
+
+
+def _columns(topology: Topology, of: Target, slots: Numbers) -> TargetColumns:
+    names, services, racks = topology.catalog.names(of).take(slots), b"", list[str]()
+    labels = map(topology.labels[of].get, names, repeat(NO_DETAILS.labels))
+    if of == "service":
+        tenants = topology.catalog.tenants.take(topology.columns["tenant"].take(slots))
+        depends_on = map(topology.depends_on.get, slots.data, repeat(()))
+        templates = map(topology.templates.get, slots.data, repeat(NO_DETAILS.templates))
+        details = list(map(_encode, map(Details, labels, tenants, depends_on, templates)))
+        counts = topology.serving_hosts.take(slots)
+    else:
+        details = [_encode(Details(given)) if given else b"" for given in labels]
+        if of == "host":
+            counts, racks = topology.instances[of].counts.take(slots), topology.racks.take(slots)
+            services = topology.placement.on_hosts(slots)
+        else:
+            counts = topology.tenants_services.counts.take(slots)
+            services = _as_column(2 * topology.tenants_services.of_all(slots))
+    owners = _as_column(topology.deciders(of)[0].take(slots))
+    return TargetColumns(
+        of, _as_column(slots), names, details, topology.groups, owners, _as_column(counts), services, racks
+    )
+
+
+def _with_traits(topology: Topology, of: Target, slots: Numbers, names: list[str]) -> list[str]:
+    """Returns those of these targets to which `_outlined` may give traits or a pool."""
+    by_name = topology.protected[of], topology.unlisted[of], topology.unready_hosts, topology.tenants_by_label
+    found = {name for table in filter(None, by_name) for name in filter(table.__contains__, names)}
+    if labels := topology.labels[of]:
+        found.update(name for name in names if (given := labels.get(name)) and _label_traits(given))
+    by_slot: list[Collection[int]] = [topology.unconfirmed, topology.redundant, topology.pools]
+    for marked in filter(None, by_slot) if of == "service" else ():
+        found.update(compress(names, map(marked.__contains__, slots.data)))
+    return sorted(found)
+
+
+def _as_column(numbers: Numbers) -> bytes:
+    return numbers.astype(np.intc).tobytes()
 
 
 class MovedInstances:
@@ -73,13 +120,16 @@ class MovedInstances:
             *(owners_of("service", self._left), owners_of("host", self._left)),
         )
         self._instances, self._left, self._services = [], [], []
-        packed = [column.astype(np.intc).tobytes() for column in columns]
-        return InstancesMoved(clock.position, clock.now, topology.placement.on_hosts(hosts.tolist()), *packed)
+        return InstancesMoved(
+            clock.position, clock.now, topology.placement.on_hosts(hosts), *map(_as_column, columns)
+        )
 
 
 def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> InventorySummaryChange:
     """Tells of the targets that a patch has changed in themselves. Call it as soon as the world has it."""
     topology, targets, details = world.topology, touched.described, []
+    if touched.is_first and not world.version:
+        return _founding_change(topology, touched, clock)
     for of, items in patch.items().items():
         for item in items:
             if item.id in topology.targets[of]:
@@ -102,6 +152,20 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Invent
     return InventorySummaryChange([], [], racks, resized, *when, packed)
 
 
+def _founding_change(topology: Topology, touched: Touched, clock: Clock) -> InventorySummaryChange:
+    """Before the founding no order is taken, so the arbiter holds nothing about these targets."""
+    joined = {of: np.array(touched.joined[of], np.int64) for of in TARGETS}
+    joined["tenant"] = np.union1d(joined["tenant"], topology.columns["tenant"].take(joined["service"]))
+    packed = [_encode(piece) for of, slots in joined.items() for piece in _in_columns(topology, of, slots)]
+    resized = [of for of in TARGETS if touched.joined[of]]
+    return InventorySummaryChange([], [], list(touched.racks), resized, clock.position, clock.now, packed)
+
+
+def _label_traits(labels: dict[str, str]) -> tuple[Trait, ...]:
+    traits: tuple[Trait, ...] = ("unsure",) if is_unsure(labels) else ()
+    return (*traits, "labels_in_doubt") if other_values(labels) else traits
+
+
 def _racks_with_new_doubts(topology: Topology, touched: Touched) -> dict[str, None]:
     """Returns the racks whose budgets change because a host has become unsure, or has ceased to be."""
     return {
@@ -115,10 +179,8 @@ def _outlined(topology: Topology, of: Target, name: str) -> TargetSummary:
     if (slot := topology.targets[of].get(name)) is None:
         return TargetSummary(of, name, None)
     traits: tuple[Trait, ...] = ("protected",) if name in topology.protected[of] else ()
-    if (labels := topology.labels[of].get(name)) and is_unsure(labels):
-        traits += ("unsure",)
-    if labels and other_values(labels):
-        traits += ("labels_in_doubt",)
+    if labels := topology.labels[of].get(name):
+        traits += _label_traits(labels)
     if name in topology.unlisted[of] or (of == "host" and "unsure" in traits):
         traits += ("unlisted",)
     if of == "service":
@@ -138,7 +200,7 @@ def _outlined(topology: Topology, of: Target, name: str) -> TargetSummary:
     if name in topology.unready_hosts:
         traits += ("unready",)
     return TargetSummary(
-        of, name, slot, owner, traits, 0, topology.placement.on_hosts([slot]), topology.racks[slot]
+        of, name, slot, owner, traits, 0, topology.placement.on_hosts(np.array([slot])), topology.racks[slot]
     )
 
 

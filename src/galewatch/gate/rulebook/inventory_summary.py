@@ -8,16 +8,26 @@ Nothing here is stored. A gate that starts summarizes its world again.
 """
 
 from array import array
+from collections import deque
 from collections.abc import Iterable
 from functools import cache
-from itertools import chain
+from itertools import chain, compress, repeat
 from typing import NamedTuple, get_args
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, TargetSummary, Trait, open_piece
+from galewatch.gate.messages import (
+    InstancesMoved,
+    InventorySummaryChange,
+    TargetColumns,
+    TargetSummary,
+    Trait,
+    open_piece,
+)
 from galewatch.native import fleet_columns
 from galewatch.native.fleet_columns import PRESENT, Blobs, FleetColumns, SortColumns
 from galewatch.native.slot_index import SlotIndex
@@ -119,6 +129,8 @@ class FleetSummary:
     def follow(self, change: InventorySummaryChange) -> None:
         self.followed = Followed({}, {of: set() for of in TARGETS}, {of: array("i") for of in TARGETS}, {})
         for piece in chain(map(open_piece, change.packed), [change]):
+            if piece.columns:
+                self._follow_columns(piece.columns)
             for target in piece.targets:
                 if target.slot is None:
                     self._remove(target.of, target.name)
@@ -133,16 +145,37 @@ class FleetSummary:
         self.columns.set_serving_hosts(moved.services, moved.serving_hosts)
         self.columns.sorts["host"].reaches.put_joined(moved.hosts, moved.instance_counts, moved.placed, 4)
 
+    def _follow_columns(self, given: TargetColumns) -> None:
+        of, sort, followed, slots = given.of, self._sorts[given.of], self.followed, _numbers(given.slots)
+        self._make_room(of, int(slots.max()))
+        are_new = np.frombuffer(sort.columns.traits, np.uint8).take(slots) == 0
+        new_slots, new_names = array("i", slots[are_new].tobytes()), list(compress(given.names, are_new.data))
+        owners = np.array([self._number_of_owner(group) for group in given.groups])
+        np.frombuffer(sort.owners, np.uint32)[slots] = owners.take(_numbers(given.owners))
+        np.frombuffer(sort.columns.traits, np.uint8)[slots[are_new]] = PRESENT
+        sort.details.put_all(array("i", given.slots), given.details)
+        if of == "service":
+            self.columns.set_serving_hosts(given.slots, given.counts)
+        else:
+            sort.columns.reaches.put_joined(given.slots, given.counts, given.services, 4)
+        for slot, rack in zip(slots.data, given.racks, strict=False):
+            self._racks.put(slot, rack)
+        followed.slots[of].frombytes(given.slots)
+        self._add_names(of, new_names, new_slots)
+
+    def _number_of_owner(self, group: str) -> int:
+        if (number := self._owner_numbers.get(group)) is None:
+            number = self._owner_numbers[group] = len(self._owner_names)
+            self._owner_names.append(group)
+        return number
+
     def _follow_targets(self, of: Target, targets: list[tuple[int, TargetSummary]]) -> None:
         """Each comes after its slot. A target in a free slot is new."""
         sort, followed, slots = self._sorts[of], self.followed, array("i", [slot for slot, _ in targets])
-        if (last := max(slots)) >= len(sort.owners):
-            self._add_slots(of, last + SPARE_SLOTS - len(sort.owners))
+        self._make_room(of, max(slots))
         owners, traits, new_names, new_slots = sort.owners, sort.columns.traits, [], array("i")
         for slot, target in targets:
-            if (owner := self._owner_numbers.get(target.owner)) is None:
-                owner = self._owner_numbers[target.owner] = len(self._owner_names)
-                self._owner_names.append(target.owner)
+            owner = self._number_of_owner(target.owner)
             if not traits[slot]:
                 new_names.append(target.name)
                 new_slots.append(slot)
@@ -159,12 +192,15 @@ class FleetSummary:
                     self._set_stand_in_pool(slot, target.pool)
         if of != "service":
             sort.columns.reaches.put_all(slots, [target.services for _, target in targets])
-        sort.columns.names.put_all(new_slots, [name.encode() for name in new_names])
-        sort.slots.add_all(new_slots)
         followed.slots[of] += slots
-        followed.relabelled_slots[of].update(new_slots)
-        for name in new_names:
-            followed.relabelled.setdefault((of, name), None)
+        self._add_names(of, new_names, new_slots)
+
+    def _add_names(self, of: Target, names: list[str], slots: "array[int]") -> None:
+        sort, followed = self._sorts[of], self.followed
+        sort.columns.names.put_all(slots, list(map(str.encode, names)))
+        sort.slots.add_all(slots)
+        followed.relabelled_slots[of].update(slots)
+        deque(map(followed.relabelled.setdefault, zip(repeat(of), names), repeat(None)), maxlen=0)
 
     def _follow_details(self, of: Target, details: dict[int, bytes]) -> None:
         stored = self._sorts[of].details
@@ -173,8 +209,10 @@ class FleetSummary:
                 self._note_relabelled(of, self.name_at(of, slot), slot)
         stored.put_all(array("i", details), list(details.values()))
 
-    def _add_slots(self, of: Target, count: int) -> None:
-        sort = self._sorts[of]
+    def _make_room(self, of: Target, last_slot: int) -> None:
+        if last_slot < len((sort := self._sorts[of]).owners):
+            return
+        count = last_slot + SPARE_SLOTS - len(sort.owners)
         self.columns.add_slots(of, count)
         sort.slots.lengthen(len(sort.owners) + count)
         sort.details.add_slots(count)
@@ -289,6 +327,10 @@ class FleetSummary:
             hosts = self._racks.members_of(culprit.name)
         reaches, entries = self.columns.sorts["host"].reaches, {2 * slot, 2 * slot + 1}
         return not all(entries.isdisjoint(array("i", reaches[host])) for host in hosts)
+
+
+def _numbers(column: bytes) -> NDArray[np.intc]:
+    return np.frombuffer(column, np.intc)
 
 
 @cache

@@ -16,6 +16,7 @@ from galewatch.policy.topology import Topology
 
 Bits = NDArray[np.uint64]
 Key = TypeVar("Key")
+_ALL = slice(None)
 
 
 @lru_cache(4096)
@@ -77,7 +78,7 @@ class Audience(ABC):
         """For a target that is not in the inventory: all who may read it once it is."""
 
     @abstractmethod
-    def table(self, topology: Topology, of: Target) -> Bits:
+    def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
         """`readers` by slot. A blank slot may have any."""
 
     def unread(self, policy: Policy) -> set[str]:
@@ -99,9 +100,9 @@ class ByPartition(Audience):
     def readers(self, topology: Topology, of: Target, name: str) -> int:
         return self._by_partition[partition_of(of, name)]
 
-    def table(self, topology: Topology, of: Target) -> Bits:
+    def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
         readers = np.array([self._by_partition[one] for one in range(PARTITIONS)], np.uint64)
-        return readers.take(partitions_of(of, topology.catalog.names(of)))
+        return readers.take(partitions_of(of, topology.catalog.names(of).picked(slots)))
 
 
 class ByGroup(Audience):
@@ -117,11 +118,11 @@ class ByGroup(Audience):
         (owners, seconds), groups = topology.deciders(of), topology.groups
         return self._by_group[groups[owners.item(slot)]] | self._by_group[groups[seconds.item(slot)]]
 
-    def table(self, topology: Topology, of: Target) -> Bits:
+    def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
         # A retired target's group is -1, which takes the last place.
         by_number = np.array([*map(self._by_group.__getitem__, topology.groups), self.everyone], np.uint64)
         owners, seconds = topology.deciders(of)
-        return by_number[owners] | by_number[seconds]
+        return by_number[owners[slots]] | by_number[seconds[slots]]
 
     def unread(self, policy: Policy) -> set[str]:
         return unread_by_workers(policy)

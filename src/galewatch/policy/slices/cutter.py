@@ -219,11 +219,18 @@ class Cutter:
     def _cut_first(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         services, instances = (np.array(touched.joined[of], np.int64) for of in ("service", "instance"))
         readers = self._readers
-        readers["service"][services] = [self.reader_bits("service", service.id) for service in patch.services]
+        for of in TARGETS:
+            if joined := touched.joined[of]:
+                slots, is_read_by_all = (
+                    slice(joined[0], joined[-1] + 1),
+                    self._reads_across and of == "service",
+                )
+                table = self.audience.table(self.world.topology, of, slots)
+                readers[of][slots] = self.audience.everyone if is_read_by_all else table
+                self._note_rerouted(of, joined)
         readers["instance"][instances] = readers["service"].take(
             self.world.catalog.instances["service"].take(instances)
         )
-        self._note_rerouted("service", touched.joined["service"])
         self._note_rerouted("instance", touched.joined["instance"])
         for consumer, cut in cuts.items():
             bit, cut.is_first = np.uint64(1 << consumer), True
@@ -261,7 +268,8 @@ class Cutter:
         if touched.grew:
             readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
             self._route()
-        self._follow_shared(touched)
+        if not touched.is_first:
+            self._follow_shared(touched)
 
     def _follow_shared(self, touched: Touched) -> None:
         catalog, readers = self.world.catalog, self._readers
