@@ -12,6 +12,7 @@ from itertools import chain, islice
 from typing import Any, Protocol, Self
 
 import msgspec
+import zstandard
 
 Parts = Iterable[bytes | memoryview]
 Section = tuple[str, Parts]
@@ -83,6 +84,13 @@ def array_later(count: int, items: Iterator[object]) -> Parts:
 
 def as_array(items: Collection[Parts]) -> Parts:
     return chain([_header(_ARRAY_32, len(items))], *items)
+
+
+def compressed(parts: Parts) -> bytes:
+    """It never joins the parts, which would hold the interpreter for as long as they are large."""
+    listed = list(parts)
+    compressor = zstandard.ZstdCompressor(1).compressobj(sum(memoryview(part).nbytes for part in listed))
+    return b"".join([*map(compressor.compress, listed), compressor.flush()])
 
 
 def sections_in(saved: bytes | Sections) -> Sections:

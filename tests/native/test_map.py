@@ -78,9 +78,8 @@ def test_a_wrong_request_changes_nothing():
     instances, before = world.topology.slots.instances, world.pack()
     with pytest.raises(IndexError, match="no slot is blank"):
         instances.place([0, HAS_ONLY_HOSTS, 1, 0, 1])
-    for place in instances.place, instances.place_all:
-        with pytest.raises(IndexError, match="no service"):
-            place([1, HAS_ONLY_HOSTS, 0, 0])
+    with pytest.raises(IndexError, match="no service"):
+        instances.place([1, HAS_ONLY_HOSTS, 0, 0])
     for slot in 0, 1, -1:
         with pytest.raises(KeyError, match="not retired"):
             instances.release(np.array([slot]))

@@ -1,14 +1,17 @@
 """Retired slots: finding them by name, and what they were called once they are freed."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
 
 from galewatch.errors import InvalidInput
+from galewatch.native import texts
 from galewatch.policy import slots
-from galewatch.policy.catalog import Catalog, encode_stored
+from galewatch.policy.catalog import SUBJECTS, Catalog, encode_stored
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Service, Tenant
+from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
 from galewatch_lab.simulation.random_patches import RandomPatches
@@ -47,3 +50,27 @@ def test_a_world_that_is_packed_later_is_as_it_was_at_first(seed, monkeypatch):
         promised.append((world.pack_later(), encode_stored(world.topology.store())))
     for pack, stored in promised:
         assert encode_stored(World.unpack(pack()).topology.store()) == stored
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_world_that_another_thread_packs_while_patches_go_on_is_as_it_was(seed, monkeypatch):
+    """There is room for all, so that no epoch makes the writer copy the columns itself."""
+    monkeypatch.setattr(texts, "ROOM_STEP", 16)
+    patches, world, promised = RandomPatches(seed), World.empty().with_policy(POLICY), []
+    world.topology.is_brief = True
+    world.apply(patches.first())
+    world.grow(dict.fromkeys(SUBJECTS, 2000))
+    mover = Mover(world.topology)
+    with ThreadPoolExecutor(1) as thread:
+        for number in range(300):
+            if number % 10 == 0:
+                pack, stored = world.pack_later(), encode_stored(world.topology.store())
+            if number % 10 == 7:
+                promised.append((thread.submit(pack), stored))
+            patch = patches.mostly_moves(world.topology)
+            with contextlib.suppress(InvalidInput):
+                mover.move(msgspec.msgpack.encode(patch), 0) or world.apply(patch)
+    for packed, stored in promised:
+        assert encode_stored(World.unpack(packed.result()).topology.store()) == stored
+    world.apply(Patch())
+    assert not world.topology.undo_logs["instance"].native.is_on

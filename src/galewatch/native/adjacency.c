@@ -23,27 +23,63 @@ static int64_t prepare(Adjacency *table, uint64_t *pairs, int64_t count, const i
         if (key_of(pairs[at]) >= table->keys) return OUT_OF_RANGE;
     }
     if (count > 2 || (count == 2 && pairs[0] > pairs[1])) qsort(pairs, (size_t)count, sizeof *pairs, compare_pairs);
-    table->wanted = count;
+    table->wanted = 0;
     for (int64_t at = 0; at < count; at++)
-        if (!at || key_of(pairs[at]) != key_of(pairs[at - 1])) table->wanted += table->counts[key_of(pairs[at])];
+        table->wanted += !at || key_of(pairs[at]) != key_of(pairs[at - 1]) ? 4 + 2 * table->counts[key_of(pairs[at])] : 2;
     return table->used + table->wanted > table->capacity ? NO_ROOM : DONE;
+}
+
+// Returns the logarithm of the size of a block for so many items. No items take no block.
+static int size_class(int64_t count) { return count > 4 ? 64 - __builtin_clzll((uint64_t)count - 1) : count ? 2 : 0; }
+
+// Gives a key the items that lie just after `used`.
+static void store(Adjacency *table, int64_t key, int64_t count) {
+    int64_t start = table->starts[key], former_start = start, scratch = table->used;
+    int class = size_class(count), former_class = size_class(table->counts[key]);
+    if (class != former_class && class && table->free[class]) {
+        start = table->free[class] - 1;
+        memcpy(table->free + class, table->items + start, sizeof *table->free);
+    } else if (class != former_class && class) {
+        start = scratch, table->used += (int64_t)1 << class;
+    }
+    memmove(table->items + start, table->items + scratch, (size_t)count * sizeof *table->items);
+    if (class != former_class && former_class) {
+        memcpy(table->items + former_start, table->free + former_class, sizeof *table->free);
+        table->free[former_class] = former_start + 1;
+    }
+    table->starts[key] = start, table->counts[key] = count;
 }
 
 static void toggle_sorted(Adjacency *table, const uint64_t *pairs, int64_t count) {
     for (int64_t at = 0; at < count;) {
-        int64_t key = key_of(pairs[at]), *first = table->items + table->used, *out = first;
-        const int64_t *old = table->items + table->starts[key], *end = old + table->counts[key];
+        int64_t key = key_of(pairs[at]);
+        int32_t *first = table->items + table->used, *out = first;
+        const int32_t *old = table->items + table->starts[key], *end = old + table->counts[key];
         for (; at < count && key_of(pairs[at]) == key; at++) {
             while (old < end && *old < item_of(pairs[at])) *out++ = *old++;
             if (old < end && *old == item_of(pairs[at]))
                 old++;
             else
-                *out++ = item_of(pairs[at]);
+                *out++ = (int32_t)item_of(pairs[at]);
         }
         while (old < end) *out++ = *old++;
-        table->starts[key] = table->used;
-        table->used += table->counts[key] = out - first;
+        store(table, key, out - first);
     }
+}
+
+// Gives each key of a new table a block for its count, and then makes that 0. Returns the room that they take.
+int64_t adjacency_lay_out(Adjacency *table) {
+    for (int64_t key = 0; key < table->keys; table->counts[key++] = 0) {
+        table->starts[key] = table->used;
+        if (table->counts[key]) table->used += (int64_t)1 << size_class(table->counts[key]);
+    }
+    return table->used;
+}
+
+// Puts rising items into the blocks that have been laid out for them.
+int64_t adjacency_fill(Adjacency *table, const int64_t *items, const int64_t *keys, int64_t count) {
+    for (int64_t at = 0; at < count; at++) table->items[table->starts[keys[at]] + table->counts[keys[at]]++] = (int32_t)items[at];
+    return DONE;
 }
 
 // Removes the pairs that the table has, and adds the others. It changes nothing unless it returns DONE.
@@ -53,21 +89,8 @@ int64_t adjacency_toggle(Adjacency *table, uint64_t *pairs, int64_t count) {
     return outcome;
 }
 
-// Moves the lists to `items`, which has room for them, and leaves no gaps.
-int64_t adjacency_repack(Adjacency *table, int64_t *items, int64_t capacity) {
-    table->used = 0;
-    for (int64_t key = 0; key < table->keys; key++) {
-        memcpy(items + table->used, table->items + table->starts[key], (size_t)table->counts[key] * sizeof *items);
-        table->starts[key] = table->used;
-        table->used += table->counts[key];
-    }
-    table->items = items;
-    table->capacity = capacity;
-    return DONE;
-}
-
 static void survey(const Placement *fleet, int64_t service) {
-    const int64_t *its = fleet->by_service->items + fleet->by_service->starts[service];
+    const int32_t *its = fleet->by_service->items + fleet->by_service->starts[service];
     int64_t count = fleet->by_service->counts[service], serving = 0;
     for (int64_t at = 0; at < count; at++) {
         uint8_t *mark = fleet->marks + fleet->hosts[its[at]];
@@ -109,8 +132,8 @@ int64_t placement_on_hosts(const Placement *fleet, const int64_t *hosts, int64_t
     const Adjacency *by_host = fleet->by_host;
     int32_t *first = out;
     for (int64_t at = 0; at < count; at++) {
-        const int64_t *instances = by_host->items + by_host->starts[hosts[at]];
-        for (int64_t place = 0; place < by_host->counts[hosts[at]]; place++) *out++ = (int32_t)instances[place];
+        const int32_t *instances = by_host->items + by_host->starts[hosts[at]];
+        for (int64_t place = 0; place < by_host->counts[hosts[at]]; place++) *out++ = instances[place];
     }
     // A loop of its own keeps many of these look-ups in flight at once.
     for (; first < out; first++) *first = (int32_t)(2 * fleet->services[*first] + fleet->ready[*first]);

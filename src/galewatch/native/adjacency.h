@@ -7,11 +7,13 @@
 
 enum { DONE, NO_ROOM, OUT_OF_RANGE };
 
-// Each key's items lie together in `items`, in rising order. A changed list is written after all the others.
+// Each key's items lie together in `items`, in rising order, in a block whose size is a power of two.
 typedef struct {
-    int64_t *starts, *counts, *items;
+    int64_t *starts, *counts;
+    int32_t *items;
     int64_t keys, used, capacity;
-    int64_t wanted;  // The room that the last change needed.
+    int64_t wanted;    // The room after `used` that the last change needed.
+    int64_t free[32];  // By the logarithm of their size: a list of free blocks. A link is one more than a start.
 } Adjacency;
 
 typedef struct {

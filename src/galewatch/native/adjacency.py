@@ -7,6 +7,7 @@ from ctypes import c_char_p, c_int64, c_void_p
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.native.arenas import lengthened_in_place, with_room
 from galewatch.native.deal import unfilled_bytes
 from galewatch.native.library import Integers, address, kernel
 
@@ -14,7 +15,8 @@ _SPARE_MIN = 4096
 _NO_ROOM = 1
 
 _toggle = kernel("adjacency_toggle", c_void_p, c_void_p, c_int64, brief=True)
-_repack = kernel("adjacency_repack", c_void_p, c_void_p, c_int64, brief=True)
+_lay_out = kernel("adjacency_lay_out", c_void_p)
+_fill = kernel("adjacency_fill", c_void_p, c_void_p, c_void_p, c_int64)
 _survey = kernel("placement_survey", c_void_p)
 _on_hosts = kernel("placement_on_hosts", c_void_p, c_void_p, c_int64, c_char_p, brief=True)
 _follow = kernel("placement_follow", c_void_p, c_void_p, c_int64, c_int64, brief=True)
@@ -24,34 +26,34 @@ class _Native(ctypes.Structure):
     _fields_ = (
         *((name, c_void_p) for name in ("starts", "counts", "items")),
         *((name, c_int64) for name in ("keys", "used", "capacity", "wanted")),
+        ("free", c_int64 * 32),
     )
 
 
 class Adjacency:
-    """Each key's items lie together in one array, in rising order.
-
-    Changed items are written after all the others, and move to a new array when that one is full. So an array
-    that `of` has returned never changes.
-    """
+    """Each key's items lie together in one array, in rising order. They are changed in place, and a list that
+    outgrows its block takes a free one, so the array is never repacked."""
 
     def __init__(self, items: Integers, keys: Integers, key_count: int) -> None:
-        self.counts: Integers = np.bincount(keys, minlength=key_count)
-        self._starts: Integers = self.counts.cumsum() - self.counts
-        self._items: Integers = np.sort(keys << 32 | items) & 0xFFFFFFFF
-        self._native = _Native(items=address(self._items, np.int64, len(items)))
+        """The items must be in rising order."""
+        self.counts = with_room(np.bincount(keys, minlength=key_count), np.int64)
+        self._starts, self._items = np.zeros(0, np.int64), np.zeros(0, np.int32)
+        self._native = _Native()
         self.address = ctypes.addressof(self._native)
-        self._point_at_keys()
-        self._repack()
+        self.lengthen(key_count)
+        _lay_out(self.address)
+        self.make_room(_NO_ROOM)
+        _fill(self.address, address(items, np.int64, 0), address(keys, np.int64, len(items)), len(items))
 
     def of(self, key: int) -> Integers:
         start = self._start_of[key]
-        return self._items[start : start + self._count_of[key]]
+        return self._items[start : start + self._count_of[key]].astype(np.int64)
 
     def of_all(self, keys: Integers) -> Integers:
         """Returns the items of one key after another."""
         counts = self.counts.take(keys)
         shifts = (self._starts.take(keys) - counts.cumsum() + counts).repeat(counts)
-        items: Integers = self._items.take(np.arange(len(shifts)) + shifts)
+        items: Integers = self._items.take(np.arange(len(shifts)) + shifts).astype(np.int64)
         return items
 
     def list_of(self, key: int) -> list[int]:
@@ -59,12 +61,10 @@ class Adjacency:
         return self._item_at[start : start + self._count_of[key]].tolist()
 
     def lengthen(self, key_count: int) -> None:
-        if more := key_count - len(self.counts):
-            self.counts, self._starts = np.pad(self.counts, (0, more)), np.pad(self._starts, (0, more))
-            self._point_at_keys()
-
-    def _point_at_keys(self) -> None:
-        native, size = self._native, len(self.counts)
+        native, size = self._native, max(key_count, len(self.counts))
+        self.counts, self._starts = (
+            lengthened_in_place(column, size) for column in (self.counts, self._starts)
+        )
         native.starts, native.counts = (
             address(self._starts, np.int64, size),
             address(self.counts, np.int64, size),
@@ -81,14 +81,11 @@ class Adjacency:
         """After a kernel has declined a change."""
         if outcome != _NO_ROOM:
             raise IndexError("a key or an item is beyond the table")
-        if self._native.used + self._native.wanted > self._native.capacity:
-            self._repack()
-
-    def _repack(self) -> None:
-        size = int(self.counts.sum()) * 5 // 4 + self._native.wanted + _SPARE_MIN
-        items = np.empty(size, np.int64)
-        _repack(self.address, address(items, np.int64, size), size)
-        self._items, self._item_at = items, items.data
+        native = self._native
+        if (size := native.used + native.wanted) >= native.capacity:
+            native.capacity = size = size + size // 4 + _SPARE_MIN
+            self._items = lengthened_in_place(self._items, size)
+            native.items, self._item_at = address(self._items, np.int32, size), self._items.data
 
 
 class Placement:

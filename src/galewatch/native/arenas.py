@@ -61,6 +61,13 @@ def lengthened(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Ite
     return longer
 
 
+def with_room(values: NDArray[Any], dtype: type[Item]) -> NDArray[Item]:
+    """Returns a copy that `lengthened_in_place` can lengthen without moving it."""
+    copy = lengthened_in_place(np.zeros(0, dtype), len(values))
+    copy[:] = values
+    return copy
+
+
 def lengthened_in_place(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Item]:
     """As `lengthened`, for an array that has only ever grown this way. The result may share its memory.
 

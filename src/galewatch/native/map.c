@@ -8,6 +8,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+enum { AHEAD = 16 };  // How many slots ahead a long loop asks for what it will read.
+
 // Instances of one service that share an id share a bucket, so an id is enough to find the live one.
 static int32_t *bucket_of(const Map *map, int64_t service, int64_t host, int64_t id) {
     uint64_t key = ((uint64_t)service * 0x9e3779b97f4a7c15u + (uint64_t)(id ? id : host)) * 0xd6e8feb86659fd93u;
@@ -26,6 +28,8 @@ static void link_slot(Map *map, int64_t slot) {
 int64_t map_index(Map *map) {
     map->blank_count = map->lowest_blank = 0;
     for (int64_t slot = 0; slot < map->slots; slot++) {
+        int64_t ahead = slot + AHEAD < map->slots ? slot + AHEAD : slot;
+        __builtin_prefetch(bucket_of(map, map->services[ahead], map->hosts[ahead], map->ids[ahead]));
         if (map->hosts[slot] == BLANK)
             map->blank_count++;
         else if (map->services[slot] < 0 || map->services[slot] >= map->service_slots)
@@ -61,6 +65,7 @@ int64_t map_name(Map *map, int64_t service, int64_t host, int64_t id, int64_t wa
         while (map->hosts[map->lowest_blank] != BLANK) map->lowest_blank++;
         slot = map->lowest_blank;
     }
+    undo_keep(map->undo, slot);
     map->services[slot] = service;
     map->hosts[slot] = host;
     map->ids[slot] = id;
@@ -81,7 +86,8 @@ int64_t map_release(Map *map, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++)
         if (slots[at] < 0 || slots[at] >= map->slots || !map->retired_at[slots[at]]) return BAD_REQUEST;
     for (int64_t at = 0; at < count; at++) {
-        int64_t slot = slots[at];
+        int64_t slot = slots[at], ahead = slots[at + AHEAD < count ? at + AHEAD : at];
+        __builtin_prefetch(bucket_of(map, map->services[ahead], map->hosts[ahead], map->ids[ahead]));
         if (map->hosts[slot] == BLANK) continue;
         int32_t *link = bucket_of(map, map->services[slot], map->hosts[slot], map->ids[slot]);
         while (*link != slot + 1) link = map->next_in_bucket + *link - 1;
@@ -142,6 +148,7 @@ static const int64_t *after(const int64_t *request) {
 // A rank goes in the upper half, so that those which leave can be put in their old order.
 static void mark_unseen(Map *map, List *unseen, int64_t slot) {
     if (slot == BLANK) return;
+    undo_keep(map->undo, slot);
     add(unseen, (int64_t)map->ranks[slot] << 32 | slot);
     map->ranks[slot] = UNSEEN;
 }
@@ -158,7 +165,8 @@ int64_t map_place(Map *map, const int64_t *request) {
     const int64_t *given = request + HEAD, *removed = given + count * width, *end = after(request);
     const Adjacency *by_service = map->placement->by_service;
     if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
-    const int64_t *before = by_service->items + by_service->starts[service], had = by_service->counts[service];
+    const int32_t *before = by_service->items + by_service->starts[service];
+    const int64_t had = by_service->counts[service];
     if (OUT_HEAD + 2 * had + 6 * count > map->out_length) return OUT_IS_TOO_SHORT;
     int64_t lacking = count - map->blank_count;
     for (int64_t at = 0; at < count && lacking > 0; at++)
@@ -178,6 +186,7 @@ int64_t map_place(Map *map, const int64_t *request) {
         int64_t host = given[0], id = width == 1 ? 0 : given[1], more = width == 1 ? 1 : given[2];
         int64_t slot = map_find(map, service, host, id);
         if (slot == BLANK) add(&named, slot = map_name(map, service, host, id, more / 2 - 1));
+        undo_keep(map->undo, slot);
         if (map->ranks[slot] == BLANK) {
             if (flags & IS_UPDATE && left.count < had) mark_unseen(map, &left, map_find_live(map, service, id));
             add(&joined, slot);

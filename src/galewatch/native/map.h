@@ -3,6 +3,7 @@
 #pragma once
 
 #include "adjacency.h"
+#include "snapshots.h"
 
 enum { BLANK = -1, UNSEEN = -2 };  // In place of a rank. Only a live instance that is being compared is unseen.
 enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2, FOLLOWS = 4 };
@@ -11,6 +12,7 @@ enum { NO_BLANK_SLOT = -1, OUT_IS_TOO_SHORT = -2, BAD_REQUEST = -3 };
 
 typedef struct {
     const Placement *placement;
+    UndoLog *undo;
     int64_t *services, *hosts, *ids, *retired_at;  // These and the next four are by instance.
     int32_t *ranks, *next_in_bucket, *next_of_service;  // A link is one more than a slot, or 0 for none.
     int8_t *ready;

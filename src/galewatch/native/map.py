@@ -12,7 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.adjacency import Placement
+from galewatch.native.arenas import lengthened_in_place
 from galewatch.native.library import Integers, address, kernel
+from galewatch.native.snapshots import UndoLog
 from galewatch.native.texts import Texts, hash_of
 
 IS_UPDATE, HAS_ONLY_HOSTS, FOLLOWS = 1, 2, 4
@@ -36,8 +38,8 @@ before, and that were given."""
 
 class _Native(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("placement", "services", "hosts", "ids", "retired_at", "ranks")),
-        *((name, c_void_p) for name in ("next_in_bucket", "next_of_service", "ready", "buckets")),
+        *((name, c_void_p) for name in ("placement", "undo", "services", "hosts", "ids", "retired_at")),
+        *((name, c_void_p) for name in ("ranks", "next_in_bucket", "next_of_service", "ready", "buckets")),
         *((name, c_void_p) for name in ("first_of_service", "out")),
         *((name, c_int64) for name in ("slots", "service_slots", "bucket_mask", "out_length")),
         *((name, c_int64) for name in ("blank_count", "lowest_blank", "retirements")),
@@ -50,7 +52,8 @@ class InstanceMap:
 
     def __init__(self) -> None:
         self._native, self._arrays = _Native(), dict[str, NDArray[Any]]()
-        self.address = ctypes.addressof(self._native)
+        self.address, self.undo_log = ctypes.addressof(self._native), UndoLog()
+        self._native.undo = self.undo_log.address
         for name in "ids", "retired_at":
             self._point(name, np.zeros(0, np.int64))
         self._lengthen_out()
@@ -60,9 +63,7 @@ class InstanceMap:
         setattr(self._native, name, address(column, column.dtype.type, 0))
 
     def _lengthen(self, name: str, size: int) -> None:
-        if len(column := self._arrays[name]) < size:
-            self._point(name, longer := np.zeros(size, column.dtype))
-            longer[: len(column)] = column
+        self._point(name, lengthened_in_place(self._arrays[name], size))
 
     def _lengthen_out(self) -> None:
         self._native.out_length = max(_OUT_LENGTH_MIN, 4 * self._native.out_length)
@@ -77,9 +78,9 @@ class InstanceMap:
     def _link(self, services: Integers, hosts: Integers, service_slots: int) -> None:
         slots, buckets = len(hosts), 1 << (len(hosts) // 2).bit_length()
         for name in "next_in_bucket", "next_of_service":
-            self._point(name, np.zeros(slots, np.int32))
+            self._point(name, lengthened_in_place(np.zeros(0, np.int32), slots))
         self._point("buckets", np.zeros(buckets, np.int32))
-        self._point("first_of_service", np.zeros(service_slots, np.int32))
+        self._point("first_of_service", lengthened_in_place(np.zeros(0, np.int32), service_slots))
         self._native.bucket_mask = buckets - 1
         self._fit(services, hosts, service_slots)
         if _index(self.address):

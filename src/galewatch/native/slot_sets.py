@@ -1,11 +1,43 @@
-"""Named sets of slots that do not overlap, such as racks of hosts, in 12 bytes for each slot."""
+"""Sets of slots, with no object for any slot."""
 
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from galewatch.native.arenas import lengthened_in_place
+
+
+class SlotSet:
+    """It takes a byte for each slot."""
+
+    def __init__(self) -> None:
+        self.flags, self._count = np.zeros(0, np.bool_), 0
+        self.lengthen(0)
+
+    def lengthen(self, size: int) -> None:
+        self.flags = lengthened_in_place(self.flags, size)
+        self._has = self.flags.data
+
+    def __contains__(self, slot: int | None) -> bool:
+        return slot is not None and slot >= 0 and bool(self._has[slot])
+
+    def __len__(self) -> int:
+        return self._count
+
+    def put(self, slot: int, is_member: bool) -> None:
+        self._count += is_member - self._has[slot]
+        self._has[slot] = is_member
+
+    def add_all(self, slots: Sequence[int]) -> None:
+        self.flags[np.array(slots, np.int64)] = True
+        self._count = int(np.count_nonzero(self.flags))
 
 
 class SlotSets:
-    """The empty name is for the slots that are in no set. A set is forgotten when its last slot leaves."""
+    """Named sets that do not overlap, such as racks of hosts, in 12 bytes for each slot.
+
+    The empty name is for the slots that are in no set. A set is forgotten when its last slot leaves."""
 
     def __init__(self) -> None:
         self._names, self._numbers, self._members = [""], {"": 0}, [array("i")]

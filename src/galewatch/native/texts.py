@@ -7,7 +7,6 @@ later write moves a few slots' texts over, so no single write takes longer in a 
 """
 
 import ctypes
-import mmap
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from ctypes import c_char_p, c_int64, c_uint64, c_void_p
@@ -137,7 +136,7 @@ class Texts(Sequence[Text]):
 
     def hashes(self) -> Integers:
         """Returns `hash_of` each text, and 0 for None."""
-        hashes = np.zeros(len(self), np.int64)
+        hashes = lengthened_in_place(np.zeros(0, np.int64), len(self))
         if self._native.live:
             _hash(self.address, self._native.spans, len(self), address(hashes, np.int64, 0))
         return hashes
@@ -161,8 +160,8 @@ class Texts(Sequence[Text]):
     def picked(self, slots: NDArray[np.integer[Any]] | Sequence[int] | slice) -> Self:
         """Returns a column of these slots' texts. It copies their spans, and shares the arenas."""
         while True:
-            arenas = self._arenas
-            spans = self.spans[slots].copy() if isinstance(slots, slice) else self.spans.take(slots)
+            arenas = self._arenas  # The writer may be moving texts, so each span is read whole, as a number.
+            spans = np.positive(self.spans[slots]) if isinstance(slots, slice) else self.spans.take(slots)
             if arenas is self._arenas:
                 return self._with(spans, arenas)
 
@@ -190,6 +189,13 @@ class Texts(Sequence[Text]):
             self.make_room(len(encoded))
             _checked(_put_all(self.address, first, encoded.ctypes.data, len(encoded)))
 
+    def adopt(self, slots: Integers, spans: NDArray[np.uint64], arena: bytearray) -> None:
+        """For a fresh copy: gives these slots texts that lie in another arena."""
+        arenas = self._arenas.copy()
+        arenas[number := arenas.index(None)] = arena
+        self._use(arenas)
+        self.spans[slots] = np.where(spans, spans | np.uint64(number << _SIZE_BITS), 0)
+
     def clear(self, slots: Integers) -> None:
         """Makes these slots blank."""
         _checked(_clear(self.address, address(slots, np.int64, 0), len(slots)))
@@ -215,7 +221,7 @@ class Texts(Sequence[Text]):
         arenas[number] = mapped(1 + live + self._spare, on_huge_pages=True)
         native.current, native.used, self._swept = number, 1, 0  # No text starts at 0, so no span is 0.
         self._use(arenas)
-        if arenas.count(None) == 1:
+        if arenas.count(None) <= 1:
             self._move_texts(len(self))
 
     def _move_texts(self, count: int) -> None:
@@ -226,7 +232,7 @@ class Texts(Sequence[Text]):
                 current = self._native.current
                 self._use([arena if number == current else None for number, arena in enumerate(self._arenas)])
 
-    def _use(self, arenas: list[mmap.mmap | None]) -> None:
+    def _use(self, arenas: list[Any]) -> None:
         self._arenas = arenas
         for number, arena in enumerate(arenas):
             if arena is not None:

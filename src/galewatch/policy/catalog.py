@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.native.arenas import lengthened as lengthened
+from galewatch.native.arenas import lengthened_in_place, with_room
 from galewatch.native.texts import Texts
 from galewatch.policy.schema import Policy, Subject, Target
 
@@ -40,8 +41,9 @@ Numbers = NDArray[np.int64]
 if TYPE_CHECKING:
     Column = memoryview
     TextColumn = Texts[str]
+    Buffer = bytes | memoryview
 else:
-    Column, TextColumn = bytes | list[int], msgspec.Raw
+    Column, TextColumn, Buffer = bytes | list[int], msgspec.Raw, bytes
 NO_TEXTS: Any = msgspec.Raw(msgspec.msgpack.encode([]))
 
 STRAY = 0
@@ -67,7 +69,7 @@ def needed_names(key: Key, of: Subject | None) -> Key:
 def _as_array(stored: Sequence[int], count: int) -> Numbers:
     """Bytes hold `count` numbers, of any one width."""
     if isinstance(stored, bytes):
-        return np.frombuffer(stored, f"<i{len(stored) // count if count else 8}").astype(np.int64)
+        return with_room(np.frombuffer(stored, f"<i{len(stored) // count if count else 8}"), np.int64)
     return np.array(stored, np.int64)
 
 
@@ -123,8 +125,8 @@ class Catalog(msgspec.Struct, dict=True):
     blocks: list[SeriesBlock] = []
     epoch_start: int = 0
     """The first version of the present epoch."""
-    freed: dict[Subject, bytes] = {}
-    """See `freed_at`."""
+    freed: dict[Subject, Buffer] = {}
+    """These are views of `freed_versions`."""
     instance_ids: TextColumn = NO_TEXTS
     """Empty for an entry of a service's `hosts`."""
 
@@ -134,6 +136,12 @@ class Catalog(msgspec.Struct, dict=True):
         count = len(self.instance_ids)
         self._set_instances(_as_array(self.instance_services, count), _as_array(self.instance_hosts, count))
         self.instance_ids.lengthen(len(self.instance_hosts))
+        self._set_freed(
+            {of: with_room(np.frombuffer(stored, "<i8"), np.int64) for of, stored in self.freed.items()}
+        )
+
+    def _set_freed(self, freed: dict[Subject, Numbers]) -> None:
+        self._freed, self.freed = freed, {of: versions.data for of, versions in freed.items()}
 
     def _set_instances(self, services: Numbers, hosts: Numbers) -> None:
         self.instances: dict[Target, Numbers] = {"service": services, "host": hosts}
@@ -146,6 +154,7 @@ class Catalog(msgspec.Struct, dict=True):
             setattr(new, name, getattr(self, name).copy())
         vars(new).clear()
         new._set_instances(*(column.copy() for column in self.instances.values()))
+        new._set_freed({of: versions.copy() for of, versions in self._freed.items()})
         return new
 
     def __deepcopy__(self, _: object) -> "Catalog":
@@ -243,22 +252,23 @@ class Catalog(msgspec.Struct, dict=True):
         versions = np.zeros(len(series), np.int64)
         for block, rows, slots in self._by_block(series):
             versions[rows] = block.freed
-            are_old = slots < len(freed := self._freed(block.of))
+            are_old = slots < len(freed := self.freed_versions(block.of))
             versions[rows[are_old]] = np.maximum(freed[slots[are_old]], block.freed)
         return versions
 
     def freed_by_block(self) -> Iterator[Numbers]:
         """`freed_at` of each block's series, at a fiftieth of the cost."""
         for block in self.blocks:
-            versions = np.maximum(self._freed(block.of)[block.start : block.stop], block.freed)
+            versions = np.maximum(self.freed_versions(block.of)[block.start : block.stop], block.freed)
             yield np.pad(versions, (0, block.size - len(versions)), constant_values=block.freed)
 
     def block_of(self, series: int) -> SeriesBlock:
         return self.blocks[int(self.starts.searchsorted(series, side="right")) - 1]
 
-    def _freed(self, of: Subject) -> Numbers:
-        """Only of the slots that there were when the epoch began."""
-        return np.frombuffer(self.freed.get(of, b""), "<i8")
+    def freed_versions(self, of: Subject) -> Numbers:
+        """Returns the version at which each slot was last blanked, for those that there were when the epoch
+        began."""
+        return self._freed.get(of, np.zeros(0, np.int64))
 
     def count_by_signal(self, series: Numbers) -> Iterator[tuple[str, int]]:
         """A signal comes once for each of its blocks. Strays are left out."""
@@ -330,10 +340,10 @@ class Catalog(msgspec.Struct, dict=True):
 
     def begin_epoch(self, blanked: Mapping[Subject, Numbers | list[int]]) -> None:
         self.epoch_start = self.version
-        freed = {of: lengthened(self._freed(of).copy(), self.subjects(of)) for of in SUBJECTS}
+        freed = {of: lengthened_in_place(self.freed_versions(of), self.subjects(of)) for of in SUBJECTS}
         for of, slots in blanked.items():
             freed[of][slots] = self.version
-        self.freed = {of: versions.astype("<i8", copy=False).tobytes() for of, versions in freed.items()}
+        self._set_freed(freed)
 
     def free_blocks(self, blocks: Collection[SeriesBlock]) -> None:
         """Call it as an epoch begins."""
@@ -352,7 +362,9 @@ class Catalog(msgspec.Struct, dict=True):
         for of, count in more.items():
             size = self.subjects(of) + count
             if of == "instance":
-                self._set_instances(*(lengthened(column, size, BLANK) for column in self.instances.values()))
+                self._set_instances(
+                    *(lengthened_in_place(column, size, BLANK) for column in self.instances.values())
+                )
             self._texts(of).lengthen(size)
         self.__dict__.pop("starts", None)
 

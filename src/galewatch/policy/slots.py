@@ -7,14 +7,15 @@ A retired slot keeps its name, so that late events are still named and a subject
 
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import get_args
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
+from galewatch.native.arenas import lengthened_in_place
 from galewatch.native.map import InstanceMap
+from galewatch.native.snapshots import UndoLog
 from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming, Numbers
 from galewatch.policy.inventory import Inventory, Patch, Service
 from galewatch.policy.schema import Subject, Target
@@ -66,57 +67,53 @@ def _stack(slots: Numbers) -> "array[int]":
     return array("q", np.sort(slots)[::-1].tobytes())
 
 
-def _in_order(times: Mapping[Subject, Numbers]) -> tuple[Numbers, Numbers]:
-    """Takes each sort's numbers of retirements by slot. Returns the retired slots, the oldest first, and the
-    place of each one's sort in `SUBJECTS`."""
-    slots = [np.flatnonzero(times[of]) for of in SUBJECTS]
-    order = np.concatenate([times[of].take(some) for of, some in zip(SUBJECTS, slots, strict=True)]).argsort()
-    sorts = np.arange(len(SUBJECTS)).repeat(list(map(len, slots)))
-    return np.concatenate(slots).take(order), sorts.take(order)
+def _retirements(retired_at: Mapping[Subject, Numbers]) -> tuple[dict[Subject, Numbers], Numbers]:
+    """Takes each sort's numbers of retirements by slot. Returns its retired slots, and all their numbers."""
+    slots = {of: np.flatnonzero(retired_at[of]) for of in SUBJECTS}
+    return slots, np.concatenate([retired_at[of].take(some) for of, some in slots.items()])
+
+
+def stored_retirements(retired_at: Mapping[Subject, Numbers]) -> bytes:
+    """Returns 32 bits for each retired slot, the oldest first: four times the slot, and its sort's place in
+    `SUBJECTS`."""
+    slots, numbers = _retirements(retired_at)
+    coded = np.concatenate([4 * slots[of] + sort for sort, of in enumerate(SUBJECTS)])
+    return coded.take(numbers.argsort()).astype("<i4").tobytes()
 
 
 class SlotAllocator:
     """Instances are many, so `instances` keeps theirs in C. An instance retires before its service and its
     host do, so it is also freed before them."""
 
-    def __init__(self, catalog: Catalog, retired: Sequence[tuple[Subject, int]]) -> None:
-        """`retired` has the oldest first."""
+    def __init__(self, catalog: Catalog, retired: bytes | Sequence[tuple[Subject, int]]) -> None:
+        """`retired` is from `stored_retirements`. Earlier releases stored pairs, in the same order."""
         self.catalog, self.instances = catalog, InstanceMap()
+        self.undo_logs = {of: UndoLog() for of in _TARGETS}
+        self.undo_logs["instance"] = self.instances.undo_log
         self.dictated: dict[tuple[Subject, Name], int] = {}
         self._blank = {of: _stack(np.flatnonzero(~catalog.is_named(of))) for of in _TARGETS}
-        self._retired: dict[Subject, dict[str, tuple[int, int]]] = {of: {} for of in _TARGETS}
-        """By a target's name: its slot, and the number of its retirement."""
         owners = catalog.instances
         self.instances.index(owners["service"], owners["host"], catalog.instance_ids, len(catalog.services))
-        instances_retired_at = self.instances.retired_at.data
-        for number, (of, slot) in enumerate(retired, self.instances.count_retirements(len(retired))):
-            if of == "instance":
-                instances_retired_at[slot] = number
-            else:
-                self._retired[of][catalog.names(of)[slot]] = slot, number
+        self.retired_at = {of: np.zeros(0, np.int64) for of in SUBJECTS}
+        """By slot: the number of its retirement, or 0 if it is not retired."""
+        self._lengthen_retirements()
+        self._retired: dict[Subject, dict[str, int]] = {}
+        """The slot of each retired target, by its name."""
+        if isinstance(retired, bytes):
+            coded = np.frombuffer(retired, "<i4").astype(np.int64)
+        else:
+            coded = np.array([4 * slot + SUBJECTS.index(of) for of, slot in retired], np.int64)
+        first = self.instances.count_retirements(len(coded))
+        for sort, of in enumerate(SUBJECTS):
+            slots = coded.take(places := np.flatnonzero(coded & 3 == sort)) >> 2
+            self.retired_at[of][slots] = first + places
+            if of != "instance":
+                self._retired[of] = dict(zip(catalog.names(of).take(slots), slots.data, strict=True))
 
-    def _retirements(self) -> dict[Subject, Numbers]:
-        """Returns a copy of the number of each slot's retirement, which is 0 unless it is retired."""
-        times: dict[Subject, Numbers] = {"instance": self.instances.retired_at.copy()}
-        for of, by_name in self._retired.items():
-            slots, numbers = np.array(list(by_name.values()), np.int64).reshape(-1, 2).T
-            times[of] = np.zeros(slots.max(initial=0) + 1, np.int64)
-            times[of][slots] = numbers
-        return times
-
-    def retired(self) -> list[tuple[Subject, int]]:
-        """The oldest first."""
-        return list(self.retired_later()[1])
-
-    def retired_later(self) -> tuple[int, Iterator[tuple[Subject, int]]]:
-        """Returns how many there are now. They are put in order only when they are read."""
-        times = self._retirements()
-
-        def pairs() -> Iterator[tuple[Subject, int]]:
-            slots, sorts = _in_order(times)
-            yield from zip(map(SUBJECTS.__getitem__, sorts.data), slots.data, strict=True)
-
-        return sum(int(np.count_nonzero(numbers)) for numbers in times.values()), pairs()
+    def _lengthen_retirements(self) -> None:
+        for of in _TARGETS:
+            self.retired_at[of] = lengthened_in_place(self.retired_at[of], self.catalog.subjects(of))
+        self.retired_at["instance"] = self.instances.retired_at
 
     def all_retired_instances(self) -> Numbers:
         """The oldest first."""
@@ -129,13 +126,16 @@ class SlotAllocator:
 
     def take(self, of: Target, name: str, named: list[Naming]) -> int:
         """Returns the retired slot that has this name, or else names a blank one and adds it to `named`."""
-        if retired := self._retired[of].pop(name, None):
-            return retired[0]
+        if (slot := self._retired[of].pop(name, BLANK)) != BLANK:
+            self.undo_logs[of].keep(slot)
+            self.retired_at[of][slot] = 0
+            return slot
         blank = self._blank[of]
         if self.dictated and (slot := self.dictated.pop((of, name), blank[-1])) != blank[-1]:
             blank.remove(slot)
         else:
             slot = blank.pop()
+        self.undo_logs[of].keep(slot)
         named.append(naming := Naming(of, slot, name))
         self.catalog.assign(naming)
         return slot
@@ -155,7 +155,8 @@ class SlotAllocator:
         return range(first, first + len(ids))
 
     def retire(self, of: Target, slot: int) -> None:
-        self._retired[of][self.catalog.names(of)[slot]] = slot, self.instances.count_retirements(1)
+        self._retired[of][self.catalog.names(of)[slot]] = slot
+        self.retired_at[of][slot] = self.instances.count_retirements(1)
 
     def add_retired_instance(self, name: tuple[int, int, str], named: list[Naming]) -> int:
         """Makes an instance that is not live the newest of the retired, and returns its slot."""
@@ -171,17 +172,13 @@ class SlotAllocator:
             if of == "instance":
                 self.instances.release(slots)
             else:
-                for slot in slots.tolist():
-                    if not self._retired[of].pop(self.catalog.names(of)[slot], None):
-                        raise KeyError(f"the {of} in slot {slot} is not retired")
+                if not self.retired_at[of].take(slots).all():
+                    raise KeyError(f"a {of} that is to be freed is not retired")
+                for name in self.catalog.names(of).take(slots):
+                    del self._retired[of][name]
+                self.retired_at[of][slots] = 0
                 self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), slots]))
             self.catalog.blank(of, slots)
-
-    def are_named(self, of: Target) -> NDArray[np.bool_]:
-        """As `Catalog.is_named`, without a look at any name."""
-        are_named = np.ones(self.catalog.subjects(of), np.bool_)
-        are_named[np.array(self._blank[of], np.int64)] = False
-        return are_named
 
     def _blank_count(self, of: Subject) -> int:
         return self.instances.blank_count if of == "instance" else len(self._blank[of])
@@ -212,15 +209,20 @@ class SlotAllocator:
         short = {of: lack for of, count in wanted.items() if (lack := count - self._blank_count(of)) > 0}
         if not short:
             return NO_CHOICES
-        slots, sorts = (column[: int(FREED_SHARE * len(column))] for column in _in_order(self._retirements()))
-        gains = {of: int((sorts == SUBJECTS.index(of)).sum()) for of in short}
+        slots, numbers = _retirements(self.retired_at)
+        newest_freed = (
+            np.partition(numbers, count - 1)[count - 1] if (count := int(FREED_SHARE * len(numbers))) else 0
+        )
+        slots = {
+            of: some.compress(self.retired_at[of].take(some) <= newest_freed) for of, some in slots.items()
+        }
+        gains = {of: len(slots[of]) for of in short}
         # An epoch costs a stored catalog, so it must free a good part of some table.
         if not (is_worth_it := any(gains[of] >= self._step(of) / 3 for of in short)):
             gains = dict.fromkeys(short, 0)
         more = {of: lack - gains[of] for of, lack in short.items() if lack > gains[of]}
-        freed = {of: slots[sorts == sort].tolist() for sort, of in enumerate(SUBJECTS) if is_worth_it}
         return Numbering(
-            {of: its for of, its in freed.items() if its},
+            {of: some.tolist() for of, some in slots.items() if len(some) and is_worth_it},
             {
                 of: max(count, self._step(of)) if self.catalog.subjects(of) else count
                 for of, count in more.items()
@@ -232,7 +234,7 @@ class SlotAllocator:
         retired, items = self._retired, Patch(inventory.hosts, inventory.tenants, inventory.services).items()
 
         def slot(of: Subject, name: str) -> int:
-            return retired[of].get(name, (BLANK,))[0]
+            return retired[of].get(name, BLANK)
 
         wanted: dict[Subject, int] = {
             of: sum(item.id not in retired[of] for item in items[of]) for of in items
@@ -268,6 +270,7 @@ class SlotAllocator:
             self._blank[of] = _stack(np.arange(size - added[of], size)) + self._blank[of]
         owners = catalog.instances
         self.instances.follow_growth(owners["service"], owners["host"], catalog.subjects("service"))
+        self._lengthen_retirements()
 
 
 def _places(service: Service) -> Iterable[tuple[str, str]]:

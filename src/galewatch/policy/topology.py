@@ -15,8 +15,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.adjacency import Adjacency, Placement
+from galewatch.native.arenas import lengthened_in_place, with_room
 from galewatch.native.moves import MoveKernel
 from galewatch.native.slot_index import SlotIndex
+from galewatch.native.slot_sets import SlotSet
+from galewatch.native.snapshots import Columns
 from galewatch.native.texts import Texts
 from galewatch.policy.aliases import Aliases
 from galewatch.policy.catalog import (
@@ -27,14 +30,13 @@ from galewatch.policy.catalog import (
     Numbers,
     TextColumn,
     as_texts,
-    lengthened,
 )
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.leavers import Leaver, Leavers, Whose
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.sites.index import SiteIndex
-from galewatch.policy.slots import Numbering, SlotAllocator
+from galewatch.policy.slots import Numbering, SlotAllocator, stored_retirements
 
 TARGETS: tuple[Target, ...] = get_args(Target)
 _ALL = slice(None)
@@ -161,7 +163,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     """`Topology` says what each field holds."""
 
     catalog: Catalog
-    retired: list[tuple[Subject, int]]
+    retired: bytes | list[tuple[Subject, int]]
     racks: TextColumn = NO_TEXTS
     versions: TextColumn = NO_TEXTS
     depends_on: dict[int, tuple[str, ...]] = {}
@@ -203,6 +205,7 @@ class Topology(Mapping[str, Service]):
 
     def __init__(self, stored: StoredTopology) -> None:
         self.catalog, self.slots = stored.catalog, SlotAllocator(stored.catalog, stored.retired)
+        self.undo_logs = self.slots.undo_logs
         self.former = FormerNames(stored.former, stored.catalog)
         self.racks: Texts[str] = as_texts(stored.racks)
         self.versions: Texts[str] = as_texts(stored.versions)
@@ -221,7 +224,7 @@ class Topology(Mapping[str, Service]):
         }
         """By a target's name: the labels that it was given. `labels_of` adds those that every target has."""
         self.columns: dict[str, NDArray[Any]] = {
-            name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(_NARROW.get(name, np.int64))
+            name: with_room(np.frombuffer(stored.columns.get(name, b""), "<i4"), _NARROW.get(name, np.int64))
             for name in COLUMNS
         }
         # All that follows is derived.
@@ -229,6 +232,8 @@ class Topology(Mapping[str, Service]):
         """By service: 0 only if it has none of the optional fields, other than its instances."""
         self.censuses: dict[int, Census] = {}
         """By service, once it has been asked for. Services share equal ones, so each is replaced."""
+        self.listed = SlotSet()
+        """The services that list `instances`."""
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
         self.targets = {of: SlotIndex(self.catalog.names(of)) for of in TARGETS}
         """Each target in the inventory, with its slot."""
@@ -241,8 +246,7 @@ class Topology(Mapping[str, Service]):
         self.sites = SiteIndex(self.catalog, self.targets, self.labels)
         unready = self.targets["host"].slots_of(list(self.unready_hosts))
         self.ready_in_rack = Counter(self.racks.picked(np.setdiff1d(self.live("host"), unready, True)))
-        self.listed = set(stored.listing)
-        """The services that list `instances`."""
+        self.listed.add_all(stored.listing)
         self.is_brief = False
         """Set where nobody folds evidence. A patch's `Touched` then leaves out what only a fold needs."""
         self.has_history = True
@@ -260,12 +264,12 @@ class Topology(Mapping[str, Service]):
             self.may_have_extras[service] = True
 
     def store(self, is_whole: bool = True) -> StoredTopology:
-        """Unless it `is_whole`, it leaves out the four fields that take long to make."""
+        """Unless it `is_whole`, it leaves out the fields that have something for each slot."""
         return StoredTopology(
             catalog=self.catalog if is_whole else Catalog(),
-            retired=self.slots.retired() if is_whole else [],
-            racks=self.racks,
-            versions=self.versions,
+            retired=stored_retirements(self.slots.retired_at) if is_whole else b"",
+            racks=self.racks if is_whole else NO_TEXTS,
+            versions=self.versions if is_whole else NO_TEXTS,
             depends_on=self.depends_on,
             groups=self.groups,
             columns={name: column.astype("<i4").tobytes() for name, column in self.columns.items()}
@@ -275,8 +279,8 @@ class Topology(Mapping[str, Service]):
             service_aliases=self.aliases.of_services.held,
             gone=self.gone,
             tenants_by_label=self.tenants_by_label,
-            instance_versions=cast(TextColumn, self.instance_versions),
-            listing=sorted(self.listed) if is_whole else [],
+            instance_versions=cast(TextColumn, self.instance_versions) if is_whole else NO_TEXTS,
+            listing=np.flatnonzero(self.listed.flags).tolist() if is_whole else [],
             unready_hosts=self.unready_hosts,
             protected=self.protected,
             rollouts=self.rollouts,
@@ -291,6 +295,29 @@ class Topology(Mapping[str, Service]):
             leavers=list(self.leavers.all.values()),
             labels=self.labels,
         )
+
+    def columns_of(self, of: Subject) -> Columns:
+        """Returns all that is stored for each slot of one sort."""
+        catalog, columns = (
+            self.catalog,
+            {name: self.columns[name] for name, sort in COLUMNS.items() if sort == of},
+        )
+        others: dict[Subject, Columns] = {
+            "host": {"hosts": catalog.hosts, "racks": self.racks},
+            "tenant": {"tenants": catalog.tenants},
+            "service": {"services": catalog.services, "versions": self.versions, "lists": self.listed.flags},
+            "instance": {
+                **{f"instance_{owner}s": column for owner, column in catalog.instances.items()},
+                "instance_ids": catalog.instance_ids,
+                "instance_versions": self.instance_versions,
+            },
+        }
+        return {**columns, **others[of], f"{of} retired": self.slots.retired_at[of]}
+
+    def complete_snapshots(self) -> None:
+        """Call it before many slots are written at once, or any are added."""
+        for log in self.undo_logs.values():
+            log.complete()
 
     def follow_growth(self) -> None:
         self._lengthen_columns()
@@ -308,9 +335,10 @@ class Topology(Mapping[str, Service]):
         for of, slots in self.targets.items():
             slots.lengthen(size(of))
         self.moves.lengthen(size("service"))
+        self.listed.lengthen(size("service"))
         self.may_have_extras += bytes(size("service") - len(self.may_have_extras))
         for name, column in self.columns.items():
-            self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
+            self.columns[name] = lengthened_in_place(column, size(COLUMNS[name]), BLANK)
         # Views of four columns, which are quicker than NumPy for one item.
         self.ranks, self.readiness = self.columns["rank"].data, self.columns["ready"].data
         self.service_groups, self.service_tenants = self.columns["group"].data, self.columns["tenant"].data
@@ -331,8 +359,8 @@ class Topology(Mapping[str, Service]):
 
     def _place(self) -> None:
         size, owners = self.catalog.subjects, self.catalog.instances
-        self.shares_host = lengthened(self.shares_host, size("instance"))
-        self.serving_hosts = lengthened(self.serving_hosts, size("service"))
+        self.shares_host = lengthened_in_place(self.shares_host, size("instance"))
+        self.serving_hosts = lengthened_in_place(self.serving_hosts, size("service"))
         self.placement = Placement(
             (self.instances["service"], self.instances["host"]),
             (owners["service"], owners["host"]),

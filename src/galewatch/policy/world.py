@@ -13,7 +13,7 @@ import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.capture import as_array
+from galewatch.capture import as_array, compressed
 from galewatch.errors import InvalidInput
 from galewatch.native.arenas import lengthened_in_place
 from galewatch.policy.caps import rules_in_force
@@ -205,7 +205,7 @@ class World(Needs):
         """As of now. Call the result once, on any thread, while patches go on."""
         policy, version = ([msgspec.msgpack.encode(one)] for one in (self.policy, self.version))
         content = as_array([policy, capture_topology(self.topology), version])
-        return lambda: zstandard.compress(b"".join(content), 1)
+        return lambda: compressed(content)
 
     @classmethod
     def unpack(cls, packed: bytes) -> "World":
@@ -307,6 +307,7 @@ class World(Needs):
 
     def grow(self, more: dict[Subject, int]) -> None:
         """Adds so many blank slots, with their series."""
+        self.topology.complete_snapshots()
         indexed = set(self.catalog.blocks)
         self.catalog.extend(self.policy, more)
         self.topology.slots.follow_growth(more)
@@ -317,6 +318,7 @@ class World(Needs):
         """Applies a patch that is known to be right, and for which there are enough blank slots."""
         topology = self.topology
         (FirstPatcher if touched.is_first else Patcher)(topology, touched).apply(patch, new_groups)
+        topology.undo_logs["instance"].tidy()
         if not topology.is_brief:
             list_targets(topology, touched)
         joined, left = touched.joined["instance"], touched.left["instance"]

@@ -15,16 +15,16 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec.structs import replace
 
-from galewatch.capture import capture
+from galewatch.capture import Captured, capture, compressed
 from galewatch.gate import api
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
-from galewatch.policy.catalog import SUBJECTS, Naming
+from galewatch.policy.catalog import SUBJECTS, Catalog, Naming
 from galewatch.policy.leavers import Whose
 from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.snapshot import capture_catalog
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -206,8 +206,9 @@ class RecentNames:
 
 def _whole(world: World, aliases: api.AllAliases | None) -> Callable[[], bytes]:
     present, policy = np.packbits(world.present).tobytes(), world.policy
-    content = capture(api.WholeCatalog(world.catalog, present, policy.signals, policy.labels, aliases), _BULK)
-    return lambda: zstandard.compress(b"".join(content), 1)
+    rest = capture(api.WholeCatalog(Catalog(), present, policy.signals, policy.labels, aliases), _BULK)
+    content = Captured((dict(rest.sections) | {"catalog": capture_catalog(world.topology)}).items())
+    return lambda: compressed(content)
 
 
 def _renumbering(version: int, patches: list[Touched]) -> api.Renumbering:

@@ -9,6 +9,7 @@ from galewatch.policy.topology import ClosedEpoch, Topology, Touched
 
 def begin_epoch(topology: Topology, freed: dict[Subject, list[int]], time: float) -> ClosedEpoch:
     catalog, slots = topology.catalog, {of: np.fromiter(its, np.int64) for of, its in freed.items()}
+    topology.complete_snapshots()
     topology.former.keep(slots, time)
     closed = ClosedEpoch(
         catalog.epoch_start, catalog.version, catalog.as_closed() if topology.has_history else b""
@@ -38,6 +39,7 @@ def _idle_groups(topology: Topology) -> list[str]:
 def drop_groups(topology: Topology, idle: list[str], touched: Touched) -> None:
     if not idle:
         return
+    topology.complete_snapshots()
     groups, touched.dropped_groups = topology.groups, idle
     used = np.delete(np.arange(len(groups)), [topology.group_numbers[group] for group in idle])
     topology.group_numbers = {groups[old]: new for new, old in enumerate(used.tolist())}

@@ -21,6 +21,7 @@ class FirstPatcher(Patcher):
     __slots__ = ()
 
     def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
+        self._topology.complete_snapshots()
         groups = dict.fromkeys(chain(new_groups, map(attrgetter("group"), patch.services)))
         groups_before = len(self._topology.groups)
         for group in groups if groups or groups_before else [NO_GROUP]:
@@ -76,7 +77,7 @@ class FirstPatcher(Patcher):
                 self._set_traits("service", slot, service)
                 self._set_extras(slot, service)
             if service.instances is not None:
-                topology.listed.add(slot)
+                topology.listed.put(slot, True)
                 for instance_slot, instance in enumerate(service.instances, start):
                     if instance.aliases:
                         aliases = dict.fromkeys(instance.aliases, instance.host)

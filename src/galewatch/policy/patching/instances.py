@@ -24,14 +24,7 @@ def place_service(
         touched,
         is_move,
     )
-    set_listed(topology, slot, service)
-
-
-def set_listed(topology: Topology, slot: int, service: Service) -> None:
-    if service.instances is None:
-        topology.listed.discard(slot)
-    else:
-        topology.listed.add(slot)
+    topology.listed.put(slot, service.instances is not None)
 
 
 def place_update(topology: Topology, slot: int, update: Update, flags: int, touched: Touched) -> None:

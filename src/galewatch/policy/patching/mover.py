@@ -57,8 +57,7 @@ class Mover:
         tenants = topology.catalog.tenants.picked(topology.columns["tenant"].take(plain))
         for field, values in ("tenant", tenants), ("version", topology.versions.picked(plain)):
             hashes += hash_field(field, values.encoded(), len(plain))
-        are_listed = np.fromiter(map(topology.listed.__contains__, plain.data), np.bool_, len(plain))
-        self._kernel.learn_all(plain, hashes, are_listed)
+        self._kernel.learn_all(plain, hashes, topology.listed.flags.take(plain))
 
     def move(self, patch: bytes, time: float) -> Moved | None:
         """Applies the MessagePack of a patch, or declines it and changes nothing."""
@@ -129,6 +128,7 @@ class Mover:
         # A plain tuple equals a `Naming`, and is far quicker to make.
         run.named = cast(list[Naming], list(zip(repeat("instance"), self._named, names)))
         world.follow_presence(run)
+        self._topology.undo_logs["instance"].tidy()
         self._begin()
         return Settled(run, left)
 

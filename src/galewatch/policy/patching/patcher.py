@@ -95,8 +95,10 @@ class Patcher:
             self._touch(of, slot)
             if of != "service":
                 self._choose_deciders(of, slot, xxhash.xxh3_64_intdigest(name.encode()))
-        elif item.labels != topology.labels[of].get(name, {}):
-            self._relabel(of, slot)
+        else:
+            topology.undo_logs[of].keep(slot)
+            if item.labels != topology.labels[of].get(name, {}):
+                self._relabel(of, slot)
         self._set_traits(of, slot, item)
         return slot
 
@@ -121,6 +123,7 @@ class Patcher:
 
     def _remove(self, of: Target, name: str) -> None:
         topology, slot = self._topology, self._targets[of][name]
+        topology.undo_logs[of].keep(slot)
         if of == "service":
             topology.versions[slot], nothing = "", Service(name, "", "", (), "")
             self._set_extras(slot, nothing)
@@ -182,6 +185,8 @@ class Patcher:
         has_extras = extras_of(service) != NO_EXTRAS or (not is_new and topology.may_have_extras[slot])
         if is_new or has_extras:
             slot = self._put("service", service)
+        else:
+            topology.undo_logs["service"].keep(slot)
         if is_new:
             topology.versions[slot] = service.version
         elif topology.versions[slot] != service.version:
@@ -223,6 +228,7 @@ class Patcher:
 
     def _update(self, update: Update) -> None:
         self._topology.moves.forget(slot := self._targets["service"][update.service])
+        self._topology.undo_logs["service"].keep(slot)
         if update.version is not UNSET:
             self._set_version(slot, update.version)
         if update.rollout is not UNSET:
@@ -278,6 +284,7 @@ class Patcher:
     def _choose_missing_seconds(self) -> None:
         """While there was one group, nobody could second it."""
         groups = self._topology.groups
+        self._topology.complete_snapshots()
         for of in TARGETS:
             owners, seconds = self._topology.deciders(of)
             for slot in (

@@ -11,8 +11,9 @@ from typing import cast
 import msgspec
 import numpy as np
 
+from galewatch.native.arenas import lengthened_in_place
 from galewatch.native.deal import DealRoutes, Route
-from galewatch.policy.catalog import SUBJECTS, Numbers, lengthened
+from galewatch.policy.catalog import SUBJECTS, Numbers
 from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Subject, Target
@@ -45,7 +46,7 @@ class Cutter:
         if self._reads_across:
             self._readers["service"].fill(audience.everyone)
         for of in TARGETS:
-            self._readers[of] *= self.world.topology.slots.are_named(of)
+            self._readers[of] *= catalog.is_named(of)
         # A blank instance's service is -1, which takes the last place.
         self._readers["instance"] = np.pad(self._readers["service"], (0, 1))[catalog.instances["service"]]
         self._route()
@@ -266,7 +267,9 @@ class Cutter:
             readers[of][slots] = 0
             self._note_rerouted(of, touched.numbering.freed[of])
         if touched.grew:
-            readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
+            readers.update(
+                {of: lengthened_in_place(its, catalog.subjects(of)) for of, its in readers.items()}
+            )
             self._route()
         if not touched.is_first:
             self._follow_shared(touched)

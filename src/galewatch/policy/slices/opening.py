@@ -10,6 +10,7 @@ import zstandard
 from galewatch.errors import Malformed
 from galewatch.policy.catalog import SUBJECTS, Catalog, Numbers, SeriesBlock, TextColumn, encode_stored
 from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.slots import stored_retirements
 from galewatch.policy.topology import COLUMNS, StoredTopology, Topology
 from galewatch.policy.world import World
 
@@ -75,18 +76,13 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
             "service": {name: tables["service"][name] for _, name in _among(names, tables["service"])}
         }
 
-    def retired(of: Subject) -> list[tuple[Subject, int]]:
-        is_retired = ~whole.are_live(of, kept.get(of, slice(None)))
-        if of == "host" or of == "tenant":
-            is_retired &= whole.slots.are_named(of)
-        return [(of, slot) for slot in np.flatnonzero(is_retired).tolist()]
-
+    retired_at = {of: whole.slots.retired_at[of][kept.get(of, slice(None))] for of in SUBJECTS}
     held = whole.aliases.of_services.held
     aliases: dict[str | int, dict[str, str]] = {name: held[name] for _, name in _among(names, held)}
     aliases.update((own, held[slot]) for own, slot in _among(instance_slots, held))
     return StoredTopology(
         catalog=catalog,
-        retired=[one for of in SUBJECTS for one in retired(of)],
+        retired=stored_retirements(retired_at),
         racks=whole.racks,
         versions=whole.versions.picked(services),
         depends_on=by_service(whole.depends_on),
@@ -100,7 +96,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         gone=by_service(whole.gone),
         tenants_by_label=whole.tenants_by_label,
         instance_versions=cast(TextColumn, whole.instance_versions.picked(instances)),
-        listing=[own for own, _ in _among(service_slots, whole.listed)],
+        listing=np.flatnonzero(whole.listed.flags.take(services)).tolist(),
         unready_hosts=whole.unready_hosts,
         protected=by_name(whole.protected),
         rollouts=by_service(whole.rollouts),
