@@ -93,7 +93,8 @@ static int64_t only_one_there(const Placement *fleet, int64_t service, int64_t h
     if (host < 0 || service >= fleet->by_service->keys || host >= fleet->by_host->keys) return NO_SLOT;
     const bool is_by_service = fleet->by_service->counts[service] < fleet->by_host->counts[host];
     const Adjacency *lists = is_by_service ? fleet->by_service : fleet->by_host;
-    const int64_t key = is_by_service ? service : host, *items = lists->items + lists->starts[key];
+    const int64_t key = is_by_service ? service : host;
+    const int32_t *items = lists->items + lists->starts[key];
     for (int64_t at = 0; at < lists->counts[key]; at++)
         if (fleet->services[items[at]] == service && fleet->hosts[items[at]] == host)
             return fleet->shares_host[items[at]] ? NO_SLOT : items[at];
