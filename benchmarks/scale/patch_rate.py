@@ -1,9 +1,11 @@
 """What a stream of patches costs the dealer's thread, or the feeder's, with nobody at the other end.
 
-    python -m benchmarks.scale.patch_rate dealer|feeder [--scale 10] [--pods] [--profile]
+    python -m benchmarks.scale.patch_rate dealer|feeder [--scale 10] [--pods | --as-benched] [--profile]
 
 Rounds have 400 patches, as at 10,000 a second. Most move one instance of a service that is given whole, and
 3% add or remove a host or a service. With `--pods` a move is an update that replaces one pod and its address.
+With `--as-benched` the patches are like those of `galewatch bench`: no service lists its instances, and a
+tenth of the patches add or remove a service, a host or a tenant.
 Times are the thread's CPU time. They include encoding every message, and leave out sockets and events.
 """
 
@@ -33,7 +35,7 @@ from galewatch.gate.state.memory import DealerState
 from galewatch.gate.transport import Layout
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.arenas import use_huge_pages
-from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Removed, Update
+from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Removed, Tenant, Update
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Edit, World
 from galewatch.replica.server.feeding.shares import WorkerShares
@@ -44,14 +46,17 @@ PATCHES_PER_ROUND, ROUND_S, PRODUCERS, CONSUMERS, WARMING_ROUNDS = 400, 0.04, 25
 encode = msgspec.msgpack.Encoder().encode
 
 
-def churn(inventory: Inventory, as_pods: bool) -> Iterator[Patch]:
+def churn(inventory: Inventory, as_pods: bool, as_benched: bool) -> Iterator[Patch]:
     draw, services, removals = random.Random(1), inventory.services, deque[Removed]()
     for number in count():
-        if draw.random() < 0.03:
+        if draw.random() < (0.1 if as_benched else 0.03):
             name = f"new-{number}"
             if len(removals) > 50:
                 yield Patch(remove=removals.popleft())
-            elif draw.random() < 0.6:
+            elif as_benched and draw.random() < 0.1:
+                removals.append(Removed(tenants=[name]))
+                yield Patch(tenants=[Tenant(name)])
+            elif draw.random() < (1 / 3 if as_benched else 0.6):
                 removals.append(Removed(hosts=[name]))
                 yield Patch([Host(name, "r-001")])
             else:
@@ -125,12 +130,16 @@ def feeders_rounds(world: World, rounds: list[list[Patch]]) -> Iterator[Callable
             worker.skip_to(shares.index)
 
 
-def main(part: str, scale: float, pods: bool, rounds: int, profile: bool) -> None:
+def main(part: str, scale: float, pods: bool, as_benched: bool, rounds: int, profile: bool) -> None:
     use_huge_pages()  # As the product does.
-    inventory = msgspec.json.decode(msgspec.json.encode(Fleet(scale, 1, 0.25).inventory()), type=Inventory)
-    world, patches = World.of(parse_policy(default_policy_text()), inventory), churn(inventory, pods)
+    fleet = Fleet(scale, 1, 0 if as_benched else 0.25)
+    inventory = msgspec.json.decode(msgspec.json.encode(fleet.inventory()), type=Inventory)
+    world, patches = (
+        World.of(parse_policy(default_policy_text()), inventory),
+        churn(inventory, pods, as_benched),
+    )
     work = [[next(patches) for _ in range(PATCHES_PER_ROUND)] for _ in range(WARMING_ROUNDS + rounds)]
-    del inventory, patches
+    del fleet, inventory, patches
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)  # As the product does.
     watch, spent_s = Stopwatch(), []
@@ -161,5 +170,6 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=float, default=10)
     parser.add_argument("--rounds", type=int, default=100)
     parser.add_argument("--pods", action="store_true")
+    parser.add_argument("--as-benched", action="store_true")
     parser.add_argument("--profile", action="store_true")
     main(**vars(parser.parse_args()))

@@ -15,7 +15,9 @@ from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.patching import mover as movers
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slices.audience import ByPartition
+from galewatch.policy.slices.cut import Cut, MoveCut
 from galewatch.policy.slices.cutter import Cutter
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import World
 from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.policy.test_topology import POLICY
@@ -36,8 +38,17 @@ def apply_alone(cutter, patch, time):
         return cutter.cut(patch, touched), touched.named
 
 
-def as_sent(cuts):
-    return {consumer: encode(cut) for consumer, cut in cuts.items()}
+def follow_alike(by_cuts, cut, by_moves, sent, is_calm):
+    wanted = by_cuts.follow(cut, 0)
+    if isinstance(sent, MoveCut) and is_calm is not None:
+        touched = by_moves.follow_unless_calm(sent, 0, lambda *_: is_calm)
+    else:
+        touched = by_moves.follow(sent, 0)
+    assert touched == wanted or (is_calm and not (touched or wanted.readiness or wanted.reversioned))
+    by_moves.world.catalog.version = by_cuts.world.catalog.version  # No frame names a slice's version.
+    assert_same(by_cuts.world, by_moves.world)
+    for slot in by_cuts.world.topology.live("service").tolist():
+        assert by_cuts.world.topology.census(slot) == by_moves.world.topology.census(slot)
 
 
 def assert_same(world, other):
@@ -52,19 +63,31 @@ def test_moves_give_the_same_world_and_the_same_cuts_as_patches_that_are_decoded
     patches, draw, moves, with_lost_aliases = RandomPatches(seed), random.Random(seed), 0, 0
     decoded, moving = map(cutter_of, [patches.first()] * 2)
     mover = Mover(moving.world.topology)
+    slices = [[Slice.open(decoded.opening(consumer)) for _ in range(2)] for consumer in range(3)]
     for time in range(0, 6000, 10):
         patch = patches.mostly_moves(decoded.world.topology)
         wanted = apply_alone(decoded, patch, time)
+        sent = cuts = wanted[0] if wanted else {}
         if moved := mover.move(encode(patch), time):
-            cuts, named = wanted
-            assert as_sent(moving.cut_move(encode(patch), moved)) == as_sent(cuts)
-            assert moved[2] == [naming.slot for naming in named]
+            _, named = wanted
+            service, joined, slots_named, touched = moved
+            assert slots_named == [naming.slot for naming in named]
+            if touched:
+                assert moving.cut(patch, touched) == cuts
+            else:
+                assert dict.fromkeys(moving.readers_of_move(service, joined), Cut(patch, joined)) == cuts
+                sent = dict.fromkeys(cuts, MoveCut(service, encode(patch), joined))
             moves += 1
             with_lost_aliases += any(cut.lost_aliases for cut in cuts.values())
         else:
             if not moving.world.topology.slots.has_room_for(patch):
                 mover.settle(moving.world)
             assert apply_alone(moving, patch, time) == wanted
+        for consumer, (by_cuts, by_moves) in enumerate(slices):
+            if consumer in cuts:
+                follow_alike(
+                    by_cuts, cuts[consumer], by_moves, sent[consumer], draw.choice([None, False, True])
+                )
         if draw.random() < 0.2:
             mover.settle(moving.world)
             assert_same(moving.world, decoded.world)

@@ -26,7 +26,7 @@ from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.roster import Roster, RosterWorker
 from galewatch.gate.state_diff import EncodedRows
 from galewatch.policy.schema import Policy, Target
-from galewatch.policy.slices.cut import Cut, PolicyCut
+from galewatch.policy.slices.cut import Cut, MoveCut, PolicyCut
 from galewatch.policy.topology import ClosedEpoch
 from galewatch.policy.world import Edit, Need
 
@@ -104,6 +104,15 @@ class NewPolicy(PartCommand, frozen=True):
 
 class ApplyPatch(PartCommand, frozen=True):
     cut: Cut
+
+
+class ApplyMove(PartCommand, frozen=True):
+    """A `Reach`, and then a patch that only moves instances. Nearly all of a shard's commands are these."""
+
+    position: int
+    time: float
+    steady: float
+    move: MoveCut
 
 
 class Votes(PartCommand, frozen=True):
@@ -227,6 +236,7 @@ _Routine = (
     | WorkerLiveness
     | SendNews
     | ApplyPatch
+    | ApplyMove
     | PlacementChanged
     | Requested
     | SurveyFleet

@@ -220,3 +220,34 @@ int64_t map_place(Map *map, const int64_t *request) {
     memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, OUT_HEAD * sizeof outcome);
     return out_end - map->out;
 }
+
+// Asks for what `map_place` will read, stage by stage, so that the cache misses of each stage overlap.
+void map_prefetch(const Map *map, const int64_t *request) {
+    const Adjacency *by_service = map->placement->by_service, *by_host = map->placement->by_host;
+    const int64_t service = request[0], width = width_of(request), count = request[2] < AHEAD ? request[2] : AHEAD;
+    const int64_t *given = request + HEAD;
+    const int32_t *buckets[AHEAD];
+    __builtin_prefetch(map->first_of_service + service);
+    __builtin_prefetch(map->placement->serving_hosts + service);
+    for (int64_t at = 0; at < count; at++) {
+        const int64_t host = given[at * width];
+        __builtin_prefetch(buckets[at] = bucket_of(map, service, host, width == 1 ? 0 : given[at * width + 1]));
+        __builtin_prefetch(by_host->starts + host), __builtin_prefetch(by_host->counts + host);
+        __builtin_prefetch(map->placement->marks + host);
+    }
+    const int32_t *before = by_service->items + by_service->starts[service];
+    const int64_t had = by_service->counts[service] < AHEAD ? by_service->counts[service] : AHEAD;
+    __builtin_prefetch(before);
+    for (int64_t at = 0; at < count; at++) {
+        __builtin_prefetch(by_host->items + by_host->starts[given[at * width]]);
+        if (*buckets[at]) __builtin_prefetch(map->services + *buckets[at] - 1), __builtin_prefetch(map->next_in_bucket + *buckets[at] - 1);
+    }
+    for (int64_t at = 0; at < had; at++) {
+        const int64_t slot = before[at];
+        const void *cells[] = {map->services + slot, map->hosts + slot, map->ids + slot,  map->retired_at + slot,
+                               map->ranks + slot,    map->ready + slot, map->placement->shares_host + slot};
+        for (size_t cell = 0; cell < sizeof cells / sizeof *cells; cell++) __builtin_prefetch(cells[cell]);
+    }
+    for (int64_t at = 0; at < had; at++)
+        __builtin_prefetch(by_host->starts + map->hosts[before[at]]), __builtin_prefetch(by_host->counts + map->hosts[before[at]]);
+}

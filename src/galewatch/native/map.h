@@ -23,4 +23,5 @@ typedef struct {
     int64_t retirements;
 } Map;
 
+void map_prefetch(const Map *map, const int64_t *request);
 int64_t map_place(Map *map, const int64_t *request);

@@ -21,6 +21,8 @@ typedef struct {
     // Python reads no further.
     Text given_ids[GIVEN_MAX], given_versions[GIVEN_MAX];
     int64_t request[HEAD + 4 * GIVEN_MAX];
+    Search searches[1 + 2 * GIVEN_MAX];
+    int64_t search_count, hosts_given[GIVEN_MAX];
 } Moves;
 
 const int64_t moves_size[] = {sizeof(Moves)};
@@ -47,11 +49,11 @@ static Text read_id(struct reader *r) {
     return text;
 }
 
-static int64_t read_slot(struct reader *r, const SlotIndex *index) {
+// The name is looked up later, along with the patch's others.
+static void read_name(Moves *moves, struct reader *r, const SlotIndex *index, int64_t *slot) {
     Text name = read_text(r);
-    int64_t slot = name.size ? index_find(index, name.start, name.size) : BLANK;
-    if (slot == BLANK) spoil(r);
-    return slot;
+    if (!name.size) spoil(r);
+    if (!r->has_failed) moves->searches[moves->search_count++] = (Search){index, name, slot};
 }
 
 static uint64_t read_count(struct reader *r, uint64_t most) {
@@ -78,7 +80,7 @@ static int64_t read_instances(Moves *moves, struct reader *r) {
             if (IS(key, "id") && is_first(r, &seen, ID)) {
                 given[1] = (int64_t)hash_text(moves->given_ids[at] = read_id(r));
             } else if (IS(key, "host") && is_first(r, &seen, HOST)) {
-                given[0] = read_slot(r, moves->hosts);
+                read_name(moves, r, moves->hosts, given);
             } else if (IS(key, "version") && is_first(r, &seen, VERSION)) {
                 moves->given_versions[at] = read_plain_text(r);
             } else if (IS(key, "ready") && is_first(r, &seen, READY)) {
@@ -118,11 +120,11 @@ static void read_service(Moves *moves, struct reader *r) {
     for (uint64_t fields = read_map(r); fields && !r->has_failed; fields--) {
         Text key = read_text(r);
         if (IS(key, "id") && is_first(r, &seen, ID)) {
-            request[0] = read_slot(r, moves->services);
+            read_name(moves, r, moves->services, request);
         } else if (IS(key, "hosts") && is_first(r, &seen, HOSTS)) {
             if (seen & INSTANCES) spoil(r);
             request[2] = (int64_t)read_count(r, GIVEN_MAX);
-            for (int64_t at = 0; at < request[2]; at++) request[HEAD + at] = read_slot(r, moves->hosts);
+            for (int64_t at = 0; at < request[2]; at++) read_name(moves, r, moves->hosts, moves->hosts_given + at);
         } else if (IS(key, "instances") && is_first(r, &seen, INSTANCES)) {
             request[1] = 0, request[2] = read_instances(moves, r);
             moves->description += 1;
@@ -141,7 +143,7 @@ static void read_update(Moves *moves, struct reader *r) {
     for (uint64_t fields = read_map(r); fields && !r->has_failed; fields--) {
         Text key = read_text(r);
         if (IS(key, "service") && is_first(r, &seen, SERVICE)) {
-            request[0] = read_slot(r, moves->services);
+            read_name(moves, r, moves->services, request);
         } else if (IS(key, "instances") && is_first(r, &seen, INSTANCES) && !(seen & REMOVE)) {
             request[2] = read_instances(moves, r);
         } else if (IS(key, "remove") && is_first(r, &seen, REMOVE)) {
@@ -158,7 +160,7 @@ static void read_update(Moves *moves, struct reader *r) {
 static bool read_patch(Moves *moves, const uint8_t *patch, int64_t length) {
     struct reader r = {patch, patch + length, false};
     bool has_item = false;
-    moves->request[2] = moves->request[3] = moves->texts = 0, moves->description = 0;
+    moves->request[2] = moves->request[3] = moves->texts = moves->search_count = 0, moves->description = 0;
     for (uint64_t fields = read_map(&r); fields && !r.has_failed; fields--) {
         Text key = read_text(&r);
         bool is_service = IS(key, "services");
@@ -169,7 +171,13 @@ static bool read_patch(Moves *moves, const uint8_t *patch, int64_t length) {
             return false;
         }
     }
-    return has_item && !r.has_failed && r.at == r.end;
+    if (!has_item || r.has_failed || r.at != r.end) return false;
+    index_search(moves->searches, moves->search_count);
+    for (int64_t at = 0; at < moves->search_count; at++)
+        if (*moves->searches[at].slot == BLANK) return false;
+    if (moves->request[1] & HAS_ONLY_HOSTS)
+        memcpy(moves->request + HEAD, moves->hosts_given, (size_t)moves->request[2] * sizeof *moves->request);
+    return true;
 }
 
 // Gives those that joined their ids and versions, and looks whether any other instance has a new version.
@@ -193,6 +201,8 @@ static void follow_texts(Moves *moves) {
 int64_t moves_apply(Moves *moves, const uint8_t *patch, int64_t length, bool is_known_move) {
     if (!read_patch(moves, patch, length)) return DECLINED;
     int64_t *request = moves->request, service = moves->service = request[0];
+    __builtin_prefetch(moves->descriptions + service);
+    map_prefetch(moves->map, request);
     if (request[2] + request[3] > moves->map->blank_count) return DECLINED;
     if (!is_known_move && (request[1] & IS_UPDATE ? !moves->takes_updates[service]
                                                   : !moves->description || moves->descriptions[service] != moves->description))

@@ -41,22 +41,35 @@ static void split_a_bucket(SlotIndex *index) {
     for (int32_t following; slot != NO_SLOT; slot = following) following = index->links[slot].next, link_slot(index, slot);
 }
 
-int64_t index_find(const SlotIndex *index, const uint8_t *name, int64_t size) {
-    const Text wanted = {name, size};
-    int32_t hash = hash_of(index, wanted), slot = *head_of(index, hash);
-    while (slot != NO_SLOT && !(index->links[slot].hash == hash && are_same(name_at(index, slot), wanted)))
+// These two go along a chain from this slot on.
+static int32_t first_with_hash(const SlotIndex *index, int32_t slot, int32_t hash) {
+    while (slot != NO_SLOT && index->links[slot].hash != hash) slot = index->links[slot].next;
+    return slot;
+}
+
+static int32_t first_with_name(const SlotIndex *index, int32_t slot, int32_t hash, Text name) {
+    while ((slot = first_with_hash(index, slot, hash)) != NO_SLOT && !are_same(name_at(index, slot), name))
         slot = index->links[slot].next;
     return slot;
 }
 
-// Asks for what finding these names will read, in stages, so that their cache misses overlap.
-static void index_prefetch(const SlotIndex *index, const Text *names, int64_t count) {
-    const int32_t *heads[AT_ONCE];
-    for (int64_t at = 0; at < count; at++) __builtin_prefetch(heads[at] = head_of(index, hash_of(index, names[at])));
-    for (int64_t at = 0; at < count; at++)
-        if (*heads[at] != NO_SLOT) __builtin_prefetch(index->links + *heads[at]);
-    for (int64_t at = 0; at < count; at++)
-        if (*heads[at] != NO_SLOT) __builtin_prefetch(name_at(index, *heads[at]).start);
+int64_t index_find(const SlotIndex *index, const uint8_t *name, int64_t size) {
+    int32_t hash = hash_of(index, (Text){name, size});
+    return first_with_name(index, *head_of(index, hash), hash, (Text){name, size});
+}
+
+void index_search(const Search *searches, int64_t count) {
+    for (const Search *some = searches; some < searches + count; some += AT_ONCE) {
+        const int64_t size = searches + count - some < AT_ONCE ? searches + count - some : AT_ONCE;
+        int32_t hashes[AT_ONCE], slots[AT_ONCE];
+        for (int64_t at = 0; at < size; at++) __builtin_prefetch(head_of(some[at].index, hashes[at] = hash_of(some[at].index, some[at].name)));
+        for (int64_t at = 0; at < size; at++)
+            if ((slots[at] = *head_of(some[at].index, hashes[at])) != NO_SLOT) __builtin_prefetch(some[at].index->links + slots[at]);
+        for (int64_t at = 0; at < size; at++) slots[at] = first_with_hash(some[at].index, slots[at], hashes[at]);
+        for (int64_t at = 0; at < size; at++)
+            if (slots[at] != NO_SLOT) __builtin_prefetch(name_at(some[at].index, slots[at]).start);
+        for (int64_t at = 0; at < size; at++) *some[at].slot = first_with_name(some[at].index, slots[at], hashes[at], some[at].name);
+    }
 }
 
 // Writes the slot of each name in an array of MessagePack, or NO_SLOT, unless `slots` is NULL.
@@ -65,13 +78,13 @@ int64_t index_find_all(const SlotIndex *index, const uint8_t *names, int64_t len
     struct reader r = {names, names + length, false};
     int64_t found = 0;
     for (int64_t left = (int64_t)read_array(&r), count; (count = left < AT_ONCE ? left : AT_ONCE); left -= count) {
-        Text some[AT_ONCE];
-        for (int64_t at = 0; at < count; at++) some[at] = read_text(&r);
-        index_prefetch(index, some, count);
+        Search searches[AT_ONCE];
+        int64_t some[AT_ONCE];
+        for (int64_t at = 0; at < count; at++) searches[at] = (Search){index, read_text(&r), some + at};
+        index_search(searches, count);
         for (int64_t at = 0; at < count; at++) {
-            int64_t slot = index_find(index, some[at].start, some[at].size);
-            found += slot != NO_SLOT;
-            if (slots) *slots++ = slot;
+            found += some[at] != NO_SLOT;
+            if (slots) *slots++ = some[at];
         }
     }
     return found;

@@ -57,3 +57,12 @@ uint64_t hash_text(Text text);
 
 typedef struct SlotIndex SlotIndex;
 int64_t index_find(const SlotIndex *index, const uint8_t *name, int64_t size);
+
+typedef struct {
+    const SlotIndex *index;
+    Text name;
+    int64_t *slot;  // It gets the name's slot, or -1.
+} Search;
+
+// It is quicker than one search after another, because their cache misses overlap.
+void index_search(const Search *searches, int64_t count);

@@ -330,11 +330,12 @@ class World(Needs):
     def follow_presence(self, touched: Touched) -> None:
         if self.memo:
             self.memo.follow(touched)
-        self._mark("instance", touched.left["instance"], touched.joined["instance"])
+        self.mark("instance", touched.left["instance"], touched.joined["instance"])
         for of in TARGETS if touched.described else ():
-            self._mark(of, touched.left[of], touched.joined[of])
+            self.mark(of, touched.left[of], touched.joined[of])
 
-    def _mark(self, of: Subject, left: list[int], joined: list[int]) -> None:
+    def mark(self, of: Subject, left: list[int], joined: list[int]) -> None:
+        """Says which of these subjects' series are present."""
         presence = self._presence
         if len(left) + len(joined) > _MARKED_SINGLY_MAX:
             for table in map(np.asarray, self._series_about[of]):

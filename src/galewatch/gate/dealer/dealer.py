@@ -416,6 +416,7 @@ class Dealer:
             if self._placements != self.roster.placements:
                 self._share_seats()
             if flags.is_halted:
+                self._shards.reach(self.clock)
                 self._ask(commands.Inquire())  # A veto counts from when its target left.
 
     def _configure(self, order: records.Configure) -> None:

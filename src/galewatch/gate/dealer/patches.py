@@ -77,6 +77,8 @@ class Patches:
         self._clock, self._roster, self._receipts = state.clock, state.roster, PatchReceipts(state)
         self._editor, self._shards, self._arbiter, self._lasting = editor, shards, arbiter, lasting
         self._verdicts: dict[int, OrderAnswer] = {}
+        """Consecutive patches that were accepted have one, under the first position, which names the last."""
+        self._first_accepted = self._last_accepted = -1
         self._accepted: dict[int, list[int]] = {}
         """As in `Noted.patches`, since the last step."""
         self._moved, topology = summarize_inventory.MovedInstances(), editor.world.topology
@@ -98,7 +100,12 @@ class Patches:
         except InvalidInput as error:
             self._refuse(change, refusal(error))
             return False
-        self._verdicts[position] = self._receipts.accept(change, position)
+        if position != self._last_accepted + 1:
+            self._first_accepted = position
+        self._verdicts[self._first_accepted], self._last_accepted = (
+            self._receipts.accept(change, position),
+            position,
+        )
         return True
 
     def refuse(self, order: records.AnyOrder, verdict: OrderAnswer | None) -> None:
@@ -193,7 +200,7 @@ class Patches:
     def tell_verdicts(self) -> None:
         if self._verdicts:
             self._arbiter.tell(commands.PatchVerdicts(self._verdicts))
-            self._verdicts = {}
+            self._verdicts, self._last_accepted = {}, -1
 
     def note_accepted(self) -> None:
         """Call it as a step closes."""

@@ -8,6 +8,7 @@ shard then has every partition, and the others idle.
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,7 +25,7 @@ from galewatch.gate.shard.state import partition_of_need
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.transport import Layout, Transport, owner_of, partitions_of
 from galewatch.log.entries import Entry
-from galewatch.policy.inventory import Patch
+from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Policy
 from galewatch.policy.slices.audience import ByPartition, reads_across
@@ -101,9 +102,16 @@ class ShardTransport:
             self._tell_one(number, commands.ApplyPatch(cut))
 
     def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
-        self.reach(clock)
-        for number, cut in self._cutter.cut_move(patch, moved).items():
-            self._tell_one(number, commands.ApplyPatch(cut))
+        service, joined, _, touched = moved
+        if touched:
+            self.reach(clock)
+            self.follow_patch(decode_patch(patch), touched)
+            return
+        move: Any = service, patch, joined  # A plain tuple encodes as a `MoveCut`, and is quicker to make.
+        command = commands.ApplyMove(clock.position, clock.time, clock.steady, move)
+        for number in self._cutter.readers_of_move(service, joined):
+            self._commands[number].append(command)
+            self._reached[number] = None
 
     def after_round(self) -> None:
         if self._has_new_policy:

@@ -9,10 +9,12 @@ from galewatch.gate import messages as commands
 from galewatch.gate.messages import NOTHING_FOUND, ShardCommand, ShardReply
 from galewatch.gate.news import News
 from galewatch.gate.shard import hindsight
-from galewatch.gate.shard.shard import Shard
+from galewatch.gate.shard.shard import LastLook, Shard
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
+from galewatch.policy.inventory import decode_patch
+from galewatch.policy.slices.cut import MoveCut
 from galewatch.policy.slices.slice import Slice
 
 
@@ -32,9 +34,11 @@ class ShardEnd:
     def ask(self, command: ShardCommand) -> ShardReply:
         shard, clock, part = self.shard, self.clock, self._slice
         match command:
-            case commands.Reach():
+            case commands.Reach() | commands.ApplyMove():
                 self._fold_before(command.position + 1)
                 clock.position, clock.time, clock.steady = command.position, command.time, command.steady
+                if type(command) is commands.ApplyMove:
+                    self._follow_move(command.move)
             case commands.Votes(report):
                 shard.hear(report, self._roster.workers[report.worker])
             case commands.WorkerLiveness():
@@ -70,6 +74,14 @@ class ShardEnd:
             case _:
                 return self._after_a_failure(command)
         return NOTHING_FOUND
+
+    def _follow_move(self, move: MoveCut) -> None:
+        shard, part, time = self.shard, self._slice, self.clock.time
+        if not shard.is_unwatched(part.world.catalog.services[part.own_slot("service", move.service)]):
+            look = shard.before_patch(decode_patch(move.patch))
+            shard.follow(part.follow(move, time), look)
+        elif touched := part.follow_unless_calm(move, time, shard.follow_calm_move):
+            shard.follow(touched, LastLook())
 
     def _after_a_failure(self, command: ShardCommand) -> ShardReply:
         shard, clock = self.shard, self.clock

@@ -4,12 +4,13 @@
 versions and aliases.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-from galewatch.native.map import HAS_ONLY_HOSTS, IS_UPDATE
+from galewatch.native.map import HAS_ONLY_HOSTS, IS_UPDATE, Placed
+from galewatch.native.moves import HAS_OTHER_TEXTS, TEXTS
 from galewatch.native.texts import hash_of
 from galewatch.policy.catalog import BLANK, Naming
-from galewatch.policy.inventory import Instance, Service, Update
+from galewatch.policy.inventory import Instance, Service, Update, decode_patch
 from galewatch.policy.topology import Census, Move, Topology, Touched, recounted
 
 
@@ -72,17 +73,51 @@ def _place(
     topology: Topology, request: list[int], listed: Sequence[Instance], touched: Touched, is_move: bool
 ) -> tuple[list[int], list[int]]:
     """Returns the instances that left, and those that joined."""
-    service, catalog = request[0], topology.catalog
-    census = None if topology.is_brief else topology.census(service)
-    left, joined, readied, named, given = topology.slots.instances.place(request)
-    ids, changed = catalog.instance_ids, readied
-    for slot in joined:
+    census = None if topology.is_brief else topology.census(request[0])
+    left, joined, *_ = placed = topology.slots.instances.place(request)
+    for slot in filter(topology.instance_versions.is_set, joined):
         topology.instance_versions[slot] = None
+    follow_placed(topology, request[0], census, placed, listed, touched, is_move)
+    return left, joined
+
+
+def listed_if_needed(topology: Topology, patch: bytes, given: list[int]) -> Sequence[Instance]:
+    """For a move that the kernel has just placed. It returns the patch's instances only if `follow_texts`
+    needs them: if any has or had aliases, or stays with another version."""
+    texts, held = topology.moves.last[TEXTS], topology.aliases.of_services.held
+    if texts & HAS_OTHER_TEXTS or (texts and held and not held.keys().isdisjoint(given)):
+        decoded = decode_patch(patch)
+        return (decoded.services or decoded.updates)[0].instances or ()
+    return ()
+
+
+def recount_after_swap(
+    topology: Topology, service: int, before: Census, left: list[int], joined: list[int]
+) -> None:
+    """Keeps the census of a service whose other instances are as they were."""
+    if topology.lists_instances(service):
+        topology.censuses[service] = _recount(topology, before, left, joined, [], [], {})
+    else:
+        del topology.censuses[service]
+
+
+def follow_placed(
+    topology: Topology,
+    service: int,
+    census: Census | None,
+    placed: Placed,
+    listed: Sequence[Instance],
+    touched: Touched,
+    is_move: bool,
+) -> None:
+    """Does the rest once a kernel has placed a service's instances. `census` is the one before that."""
+    (left, joined, readied, named, given), catalog = placed, topology.catalog
+    ids, changed = catalog.instance_ids, readied
     has_ids = listed or service in topology.listed
     if has_ids and (reversioned := follow_texts(topology, service, listed, left, joined, given, touched)):
         changed = list(dict.fromkeys(readied + reversioned))
     if not (left or joined or changed):
-        return left, joined
+        return
     for slot in named:
         touched.named.append(Naming("instance", slot, (service, catalog.instance_hosts[slot], ids[slot])))
     touched.left["instance"] += left
@@ -92,12 +127,13 @@ def _place(
     if census is None:
         topology.censuses.pop(service, None)
     else:
-        topology.censuses[service] = now = _recount(topology, census, left, joined, changed, readied, touched)
+        topology.censuses[service] = now = _recount(
+            topology, census, left, joined, changed, readied, touched.reversioned
+        )
         if now != census:
             touched.old_census[service] = census
         if is_move and (left or joined):
             touched.moves.append(Move(catalog.services[service], left, joined))
-    return left, joined
 
 
 def follow_texts(
@@ -139,7 +175,7 @@ def _recount(
     joined: list[int],
     changed: list[int],
     readied: list[int],
-    touched: Touched,
+    reversioned: Mapping[int, str | None],
 ) -> Census:
     """An instance that has changed counts as one that went and one that came."""
     versions, ready = topology.instance_versions, topology.readiness
@@ -148,7 +184,7 @@ def _recount(
         changes.append((versions[slot], -1, ready[slot]))
     flipped = set(readied)
     for slot in changed:
-        changes.append((touched.reversioned.get(slot, versions[slot]), -1, ready[slot] ^ (slot in flipped)))
+        changes.append((reversioned.get(slot, versions[slot]), -1, ready[slot] ^ (slot in flipped)))
     return recounted(census, changes)
 
 

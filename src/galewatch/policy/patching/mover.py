@@ -8,16 +8,16 @@ Invariant: after `settle`, the world is as if `World.apply` had taken every patc
 """
 
 from itertools import repeat
-from typing import Any, NamedTuple, cast
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
 
-from galewatch.native.moves import HAS_OTHER_TEXTS, SERVICE, TEXTS, UNDESCRIBED, hash_field
+from galewatch.native.moves import SERVICE, TEXTS, UNDESCRIBED, hash_field
 from galewatch.policy.catalog import Naming, Numbers
 from galewatch.policy.inventory import Service, Update, decode_patch
 from galewatch.policy.patching.departures import follow_departures
-from galewatch.policy.patching.instances import follow_texts
+from galewatch.policy.patching.instances import follow_texts, listed_if_needed
 from galewatch.policy.patching.patcher import NO_EXTRAS, extras_of
 from galewatch.policy.topology import Topology, Touched
 from galewatch.policy.world import World
@@ -77,7 +77,7 @@ class Mover:
         if readied:
             self._run.readiness += readied
         if texts := kernel.last[TEXTS]:
-            touched = self._follow_texts(patch, service, texts, (left, joined, given), time)
+            touched = self._follow_texts(patch, service, (left, joined, given), time)
         # Which instance an event is about depends on which are present, so frames must say what they knew.
         if joined or (left and texts):
             self._catalog.version += 1
@@ -98,16 +98,13 @@ class Mover:
         self,
         patch: bytes,
         service: int,
-        texts: int,
         placed: tuple[list[int], list[int], list[int]],
         time: float,
     ) -> Touched | None:
         topology, run, touched, (left, joined, given) = self._topology, self._run, Touched(), placed
-        listed: Any = ()
-        if texts & HAS_OTHER_TEXTS or not topology.aliases.of_services.held.keys().isdisjoint(given):
-            decoded = decode_patch(patch)
-            listed = (decoded.services or decoded.updates)[0].instances
-        follow_texts(topology, service, listed, left, joined, given, touched)
+        follow_texts(
+            topology, service, listed_if_needed(topology, patch, given), left, joined, given, touched
+        )
         run.reversioned |= touched.reversioned
         if not touched.renamed:
             return None

@@ -1,5 +1,7 @@
 """What a `Cutter` tells a `Slice`. Every slot in these messages is the fleet's."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from galewatch.policy.catalog import Naming, SeriesBlock
@@ -66,6 +68,15 @@ class Cut(msgspec.Struct, omit_defaults=True):
     """Its part of `Touched.displaced`."""
     is_first: bool = False
     """As in `Touched`."""
+
+
+class MoveCut(NamedTuple):
+    """In place of a `Cut`, for a patch that only moves the instances of a service which the slice has."""
+
+    service: int
+    patch: bytes
+    """Its MessagePack."""
+    joined: list[int]
 
 
 class PolicyCut(msgspec.Struct, frozen=True):

@@ -6,16 +6,13 @@ bit here. All of that follows from the world and the audience, so none of it is 
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from typing import cast
 
-import msgspec
 import numpy as np
 
 from galewatch.native.arenas import lengthened_in_place
 from galewatch.native.deal import DealRoutes, Route
 from galewatch.policy.catalog import SUBJECTS, Numbers
-from galewatch.policy.inventory import Patch, decode_patch
-from galewatch.policy.patching.mover import Moved
+from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
 from galewatch.policy.slices.audience import Audience, Bits, consumers_in, reads_across
@@ -132,16 +129,16 @@ class Cutter:
         topology, retired = self.world.topology, self._retired_instances(changes)
         for slot, changed in changes.items():
             name, readers = topology.catalog.services[slot], self._readers["service"].item(slot)
+            is_live = name in topology
+            placed = PlacedService(slot, topology.ranked(slot), tuple(retired[slot]))
             for consumer in consumers_in(changed & ~readers):
                 (cut := cuts[consumer]).dropped.append(slot)
-                if name in topology and slot not in returned:
+                if is_live and slot not in returned:
                     cut.departed.append(name)
                     cut.patch.remove.services.append(name)
             for consumer in consumers_in(changed & readers):
-                (cut := cuts[consumer]).placed[name] = PlacedService(
-                    slot, topology.ranked(slot), tuple(retired[slot])
-                )
-                if name in topology:
+                (cut := cuts[consumer]).placed[name] = placed
+                if is_live:
                     cut.arrived.append(name)
                     cut.patch.services.append(topology[name])
 
@@ -183,7 +180,8 @@ class Cutter:
             or touched.displaced
         ):
             name = patch.services[0].id if patch.services else patch.updates[0].service
-            return self._pass_on(patch, self.world.targets["service"][name], touched.joined["instance"])
+            slot, joined = self.world.targets["service"][name], touched.joined["instance"]
+            return dict.fromkeys(self.readers_of_move(slot, joined), Cut(patch, joined))
         if not (service_count or remove.services or is_reshaped):
             self._follow_shared(touched)
             cut = Cut(patch, upheaval=CatalogChange(named=touched.named))
@@ -202,20 +200,14 @@ class Cutter:
                 cuts[consumer].displaced.append((service, id_))
         return dict(cuts)
 
-    def cut_move(self, patch: bytes, moved: Moved) -> dict[int, Cut]:
-        """Takes the MessagePack of the patch, which a cut that is only to be encoded may hold unopened."""
-        service, joined, _, touched = moved
-        if touched:
-            return self.cut(decode_patch(patch), touched)
-        return self._pass_on(cast(Patch, msgspec.Raw(patch)), service, joined)
-
-    def _pass_on(self, patch: Patch, service: int, joined: list[int]) -> dict[int, Cut]:
-        """Most patches are about one service that keeps its readers. They all get the same cut."""
+    def readers_of_move(self, service: int, joined: list[int]) -> tuple[int, ...]:
+        """In place of `cut`, for a patch about one service that keeps its readers. They all get the same."""
         readers = self._of_services[service]
         for instance in joined:
             self._of_instances[instance] = readers
-        self._note_rerouted("instance", joined)
-        return dict.fromkeys(consumers_in(readers), Cut(patch, joined))
+        if self._rerouted is not None:
+            self._rerouted["instance"] += joined
+        return consumers_in(readers)
 
     def _cut_first(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         services, instances = (np.array(touched.joined[of], np.int64) for of in ("service", "instance"))

@@ -4,24 +4,34 @@ Hosts, tenants and groups have the fleet's own numbers. Services and instances h
 own. A slice frees a slot only when it is told to, so it knows a retired subject as long as the fleet does.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.deal import SeriesRenumbering, SlotRange
 from galewatch.policy.catalog import BLANK, Numbers, SeriesBlock, lengthened
+from galewatch.policy.inventory import decode_patch
 from galewatch.policy.patching.epochs import drop_groups
+from galewatch.policy.patching.instances import (
+    follow_placed,
+    list_targets,
+    listed_if_needed,
+    recount_after_swap,
+)
 from galewatch.policy.schema import Subject
 from galewatch.policy.slices import opening
-from galewatch.policy.slices.cut import CatalogChange, Cut, PlacedService, PolicyCut
+from galewatch.policy.slices.cut import CatalogChange, Cut, MoveCut, PlacedService, PolicyCut
 from galewatch.policy.slots import Numbering, by_subject
 from galewatch.policy.topology import Topology, Touched
 from galewatch.policy.world import World
 
 SlotMaps = dict[Subject, NDArray[np.int32]]
 """For services and instances: by one side's slot, the other side's, or `BLANK`."""
+TakeIfCalm = Callable[[int, list[int], list[int]], bool]
+"""Takes a service and the instances that left and joined, in own slots. It may decline them."""
 
 
 class Slice:
@@ -114,8 +124,30 @@ class Slice:
         self._forget_renumberings()
         return self.world
 
-    def follow(self, cut: Cut, time: float) -> Touched:
+    def follow_unless_calm(
+        self, move: MoveCut, time: float, take_if_calm: TakeIfCalm | None
+    ) -> Touched | None:
+        """As `follow`, but it returns None if `take_if_calm` has taken a move that changed nothing else."""
+        world, topology = self.world, self.world.topology
+        census = topology.census(service := self._to_own["service"].item(move.service))
+        if self._dropped or isinstance(placed := topology.moves.apply(move.patch, True), int):
+            return self.follow(Cut(decode_patch(move.patch), move.joined), time)
+        left, joined, readied, _, given = placed
+        listed = listed_if_needed(topology, move.patch, given)
+        self._pair("instance", joined, move.joined)
+        world.mark("instance", left, joined)
+        if take_if_calm and not (readied or listed or topology.aliases.of_services.held):
+            recount_after_swap(topology, service, census, left, joined)
+            if take_if_calm(service, left, joined):
+                return None
+        follow_placed(topology, service, census, placed, listed, touched := Touched(), is_move=True)
+        list_targets(topology, touched)
+        return touched
+
+    def follow(self, cut: Cut | MoveCut, time: float) -> Touched:
         """Returns what the cut did, in own slots. `time` is log time."""
+        if isinstance(cut, MoveCut):
+            return cast(Touched, self.follow_unless_calm(cut, time, None))
         world, topology, touched = self.world, self.world.topology, Touched(is_first=cut.is_first)
         if topology.former.epochs:
             topology.former.expire(time)

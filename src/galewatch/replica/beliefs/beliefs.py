@@ -27,6 +27,7 @@ from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import FIRING
 from galewatch.policy.catalog import Numbers
+from galewatch.policy.slices.cut import Cut, MoveCut
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
@@ -252,7 +253,7 @@ class Beliefs:
     def _may_end_summaries(self, change: Change) -> bool:
         """If not, the events before it may as well be summarised after it, along with the rest."""
         if isinstance(change, BeliefStep):
-            return bool(change.retracted or (change.cut and change.cut.dropped))
+            return bool(change.retracted or (isinstance(change.cut, Cut) and change.cut.dropped))
         return not isinstance(change, Edit)
 
     def catch_up(self, time: float, position: int, survey: FleetView | None) -> None:
@@ -286,7 +287,10 @@ class Beliefs:
             yield self._take_past(change)
 
     def _step(self, step: BeliefStep) -> Iterator[Effect]:
-        if cut := step.cut:
+        if isinstance(cut := step.cut, MoveCut):
+            self._is_seated &= not self.unseen
+            yield self._follow(self.part.follow(cut, step.time), step)
+        elif cut:
             self.unseen.follow(cut, touched := self.part.follow(cut, step.time))
             has_other_unseen = self.unseen and (touched.joined["service"] or touched.left["service"])
             self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or has_other_unseen)

@@ -7,7 +7,7 @@ import msgspec
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.state.memory import Retracted
 from galewatch.policy.schema import Target
-from galewatch.policy.slices.cut import Cut, PolicyCut
+from galewatch.policy.slices.cut import Cut, MoveCut, PolicyCut
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Edit
 from galewatch.replica.causes.graph import Graph, Rewiring
@@ -18,7 +18,7 @@ class BeliefStep(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
 
     position: int
     time: float
-    cut: Cut | None = None
+    cut: Cut | MoveCut | None = None
     rewiring: Rewiring | None = None
     policy: PolicyCut | None = None
     retracted: Retracted | None = None

@@ -13,7 +13,7 @@ import math
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -24,7 +24,7 @@ from galewatch.gate.api import FeedUpdate, WorkerSeat
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.deal import CONSUMERS_MAX
 from galewatch.policy.inventory import Patch
-from galewatch.policy.patching.mover import Mover
+from galewatch.policy.patching.mover import Moved, Mover
 from galewatch.policy.slices.audience import ByGroup, consumers_in
 from galewatch.policy.slices.cut import Cut
 from galewatch.policy.slices.cutter import Cutter
@@ -130,6 +130,15 @@ class _RoutingTable:
         for number, cut in cuts.items():
             self.steps[number].append(BeliefStep(at.position, at.time, cut))
             self.arrived += cut.arrived
+
+    def give_move(self, edit: Edit, moved: Moved) -> None:
+        service, joined, _, touched = moved
+        if touched and (patch := edit.patch):
+            self.give(self.cutter.cut(patch, touched), edit)
+            return
+        move: Any = service, edit.encoded_patch, joined  # It encodes as a `MoveCut`, and is quicker to make.
+        for number in self.cutter.readers_of_move(service, joined):
+            self.steps[number].append(BeliefStep(edit.position, edit.time, move))
 
     def tell(self, said: FeedUpdate, updates: dict[int, FeedUpdate]) -> None:
         """Adds each standing and question to the updates of those who read its target."""
@@ -239,8 +248,7 @@ class WorkerShares:
                 routed = bisect_left(firsts, edit.position)
             if type(edit) is Edit and not edit.policy and (moved := move(edit.encoded_patch, edit.time)):
                 for table in self._tables:
-                    for number, cut in table.cutter.cut_move(edit.encoded_patch, moved).items():
-                        table.steps[number].append(BeliefStep(edit.position, edit.time, cut))
+                    table.give_move(edit, moved)
             else:
                 are_deciders_new |= self._follow(edit)
         self._settle()
