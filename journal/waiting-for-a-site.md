@@ -36,5 +36,5 @@ The simulator's scope `waits` compares every commit and claim with the samples t
 ## What stands in the way now
 
 - A budget counts one sort of target, so one rule cannot list both a host's kind and a service's.
-- A shard reads each of its sites in every round, in Python. That is unmeasured with a thousand sites.
+- A shard reads each of its sites in every round, in Python. With a thousand sites that first cost all shards together 36 ms of CPU a round. Copying all their rows at once brought it to 6.3 ms, at load averages of 98 and 77.
 - A page for waiting stays up after a later ending, until its need is next judged.

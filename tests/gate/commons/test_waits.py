@@ -138,6 +138,7 @@ def test_a_stand_in_is_no_target():
     rig.send("quota", 5, 5, 5, tenant=STAND_IN)
     rig.ceph(0, 0, 0)
     assert rig.blocker() is None and not rig.vote("throttle", STAND_IN)
+    assert rig.record(records.Request("throttle", STAND_IN, rig.head)).error == "invalid"
     assert sizes(topology)[""][1] == len(tenants)
     assert STAND_IN.encode() not in b"".join(inventory_in_steps(topology, ""))
     replaced, _ = before_and_after(topology.inventory(), Inventory([], [], []), None, ())

@@ -21,6 +21,7 @@ from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import HOST, INSTANCE, WHOLE, Item, item_of, labels_in
 from galewatch.policy.schema import Params
+from galewatch.policy.sites.stand_ins import is_stand_in
 from galewatch.policy.world import Need
 
 
@@ -98,7 +99,7 @@ class OperatorRequests(Component):
         declared = self._actions.get(need.kind)
         if declared is None:
             raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._actions)}")
-        if not self._summary.knows(need):
+        if not self._summary.knows(need) or (declared.target == "tenant" and is_stand_in(need.target)):
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None

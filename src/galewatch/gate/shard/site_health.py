@@ -4,17 +4,21 @@ Nothing here is stored. It is read from the tables in every round, since a healt
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from functools import cache
+from itertools import islice
 
 import numpy as np
 
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, reading_of, readings_of
 from galewatch.evidence.observations import Observations
 from galewatch.gate.news import SiteHealth
 from galewatch.native import layouts
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import WaitFor
 from galewatch.policy.sites.stand_ins import stand_in_for
+
+_FIRING, _UNKNOWN = SiteHealth("firing"), SiteHealth("unknown")
 
 
 def health_of_sites(observations: Observations, own: Collection[int]) -> dict[str, dict[str, SiteHealth]]:
@@ -23,36 +27,44 @@ def health_of_sites(observations: Observations, own: Collection[int]) -> dict[st
     conditions = [rule.condition for rule in world.policy.rules.values() if isinstance(rule, WaitFor)]
     if not conditions:
         return {}
-    names = ((site, stand_in_for(site)) for site in sorted(world.topology.sites.names))
     tenants = world.targets["tenant"]
-    slots = {
-        site: tenants[name] for site, name in names if partition_of("tenant", name) in own and name in tenants
-    }
-    return {
-        condition: {site: _health_at(observations, condition, slot) for site, slot in slots.items()}
-        for condition in dict.fromkeys(conditions)
-    }
+    sites = sorted(site for site in world.topology.sites.names if _partition_of(site) in own)
+    slots = {site: tenants[name] for site in sites if (name := stand_in_for(site)) in tenants}
+    health = {}
+    for condition in dict.fromkeys(conditions):
+        members = [
+            _health_at(observations, name, list(slots.values())) for name in world.policy.members(condition)
+        ]
+        health[condition] = dict(zip(slots, map(_worst, zip(*members, strict=True)), strict=True))
+    return health
 
 
-def _health_at(observations: Observations, condition: str, slot: int) -> SiteHealth:
+@cache
+def _partition_of(site: str) -> int:
+    return partition_of("tenant", stand_in_for(site))
+
+
+def _worst(members: tuple[SiteHealth, ...]) -> SiteHealth:
     """Every member of a condition with `any` must be healthy, even one that has never reported."""
-    members = [
-        _health_of_member(observations, name, slot) for name in observations.world.policy.members(condition)
-    ]
+    if len(members) == 1:
+        return members[0]
     return min(members, key=lambda health: (health.state != "firing", health.healthy_from))
 
 
-def _health_of_member(observations: Observations, condition: str, slot: int) -> SiteHealth:
-    world, table = observations.world, observations.tables.by_condition[condition]
-    series = world.series[world.policy.conditions[condition].signal].item(slot)
-    if (state := observations.reading(series, condition).state) is not CLEAR:
-        return SiteHealth("firing" if state is FIRING else "unknown")
-    machines = table.machines(table.copy_rows(np.array([slot])))
-    are_in_a_run = (machines["leads"] == layouts.CLEAR) & (machines["dated"] >= machines["first_ts"])
-    # The whole is clear, so a variant that is not has ended in good health. A resolved alert is no sample.
-    dates = [
-        variant.reading.dated if is_in_a_run else -math.inf
-        for variant, is_in_a_run in zip(observations.variants(series, condition), are_in_a_run, strict=True)
-        if variant.reading.state is CLEAR and variant.reading.resolved_ts == -math.inf
-    ]
-    return SiteHealth("clear", min(dates)) if dates else SiteHealth("unknown")
+def _health_at(observations: Observations, condition: str, slots: list[int]) -> Iterator[SiteHealth]:
+    table, time = observations.tables.by_condition[condition], observations.time
+    machines = table.machines(table.copy_rows(np.array(slots, np.int64)))
+    # These come in the order of the slots, and then of each slot's variants.
+    runs = iter(((machines["leads"] == layouts.CLEAR) & (machines["dated"] >= machines["first_ts"])).tolist())
+    for slot in slots:
+        variants = readings_of(table.read_variants(slot, time))
+        # Beside a clear whole, a variant that is not clear has ended well. A resolved alert is no sample.
+        dates = [
+            variant.dated if is_in_a_run else -math.inf
+            for variant, is_in_a_run in zip(variants, islice(runs, len(variants)), strict=True)
+            if variant.state is CLEAR and variant.resolved_ts == -math.inf
+        ]
+        if (state := reading_of(table.read(slot, time)).state) is CLEAR and dates:
+            yield SiteHealth("clear", min(dates))
+        else:
+            yield _FIRING if state is FIRING else _UNKNOWN
