@@ -13,11 +13,12 @@ import time
 from typing import NoReturn
 
 from galewatch.cluster.config import ZONES
+from galewatch.notifier import Notifier
 
 GAP_FOR_EACH_GATEWAY_S = 0.001
 """For each beyond five. Five gateways have no grid, and take no naps."""
 NAP_S_MAX = 0.02
-TURNS_BEFORE_A_NAP = 6
+TURNS_BEFORE_A_NAP = 4
 """A request or a reply takes a few turns of the loop to pass through."""
 WATCHFUL_S = 0.2
 _SHORTEST_NAP_S = 0.001
@@ -27,7 +28,7 @@ class Departures:
     def __init__(self) -> None:
         self._gap_s = self._watchful_until = 0.0
         self._waiting: list[asyncio.Future[None]] = []
-        self._has_waiting = asyncio.Event()
+        self._notifier = Notifier()
 
     def resize(self, gateways: int) -> None:
         self._gap_s = GAP_FOR_EACH_GATEWAY_S * (gateways - ZONES)
@@ -39,18 +40,18 @@ class Departures:
     async def next(self) -> None:
         if self._gap_s > 0:
             self._waiting.append(departure := asyncio.get_running_loop().create_future())
-            self._has_waiting.set()
+            self._notifier.notify()
             await departure
 
     async def run(self) -> NoReturn:
         while True:
-            await self._has_waiting.wait()
+            if not await self._notifier.wait(lambda: self._waiting, 60):
+                continue
             if (gap_s := self._gap_s) > 0:
                 await self._pass_time(
                     (time.monotonic() // gap_s + 1) * gap_s, gap_s / math.ceil(gap_s / NAP_S_MAX)
                 )
             waiting, self._waiting = self._waiting, []
-            self._has_waiting.clear()
             for departure in waiting:
                 if not departure.done():
                     departure.set_result(None)

@@ -88,7 +88,10 @@ class _Lane:
         """Only a frame whose batches all have producers may be sent again after a failover."""
         self.small, self.bulk = deque[_Queued](), deque[_Queued]()
         self.flights = 0
-        self.is_stirred = asyncio.Event()
+        self.notifier = Notifier()
+
+    def may_send(self) -> bool:
+        return bool(self.small or self.bulk) and self.flights < FRAMES_IN_FLIGHT
 
 
 class Intake:
@@ -275,14 +278,13 @@ class Intake:
         if queued.is_hurried:
             self._departures.stay_awake()
         queue.append(queued)
-        lane.is_stirred.set()
+        lane.notifier.notify()
 
     async def _keep_sending(self, lane: _Lane, tasks: asyncio.TaskGroup) -> NoReturn:
         not_before = -math.inf
         while True:
-            while not ((lane.small or lane.bulk) and lane.flights < FRAMES_IN_FLIGHT):
-                lane.is_stirred.clear()
-                await lane.is_stirred.wait()
+            if not await lane.notifier.wait(lane.may_send, 60):
+                continue
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
             await self._departures.next()
@@ -319,7 +321,7 @@ class Intake:
             self._note_stored(work, appended.index, answers := appended.verdicts)
         finally:
             lane.flights -= 1
-            lane.is_stirred.set()
+            lane.notifier.notify()
         for queued, answer in zip(frame, answers, strict=True):
             self._answer(queued, answer)
 
