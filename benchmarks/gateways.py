@@ -30,10 +30,12 @@ from galewatch_lab.bench.local import LocalCluster
 from galewatch_lab.bench.ports import free_ports
 
 GATEWAY = """
-import runpy, sys
+import asyncio, runpy, sys
+from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.http.connections import Connections
 from galewatch.gateway.intake.intake import Intake
 listen, port, times, resize = Connections.listen, int(sys.argv.pop()), int(sys.argv.pop()), Intake.resize
+Siblings.serve = lambda *_: asyncio.sleep(1e6)
 if times > 1:
     Intake.resize = lambda self, series, *_: resize(self, times * series, 5 + times // 2, 1)
 Connections.listen = lambda self, http, host, _, tls: listen(self, http, host, port, tls)
@@ -117,10 +119,13 @@ async def race(load, gateways, senders, rest, seconds, runs):
         )
         spent = [cpu_s(gateway) - then for gateway, then in zip(gateways, before, strict=True)]
         figures = (f"{1000 * one / (per_s or 1) / seconds:6.2f} ({one / spent[0]:4.0%})" for one in spent)
-        failed = sum(count for its in statuses for status, count in its.items() if status >= 300)
+        failed = {status: count for status, count in sum(statuses, Counter()).items() if status >= 300}
         unit = "request" if per_s else "second "
         print(
-            f"{load:12} ms a {unit}", *figures, f" failed {failed}, load {os.getloadavg()[0]:.0f}", flush=True
+            f"{load:12} ms a {unit}",
+            *figures,
+            f" failed {failed or 0}, load {os.getloadavg()[0]:.0f}",
+            flush=True,
         )
 
 

@@ -21,6 +21,7 @@ from galewatch.policy.schema import Labels
 from galewatch.policy.world import World
 from tests.cluster import small_inventory
 from tests.ingest.decoding import POLICY, Decoded, write_request
+from tests.runbooks.gateway import Gateway
 
 HOSTS, SERVICES = ["h1", "h2", "web-0"], ["web", "shop/web", "api"]
 NAMES = ["10.0.0.1", "10.0.0.1:80", "shop/web-0", "web-0", "h1"]
@@ -113,11 +114,58 @@ def test_a_bad_sample_is_stored_alike_and_is_not_read_afresh(monkeypatch):
 
 def test_a_series_that_is_read_again_gives_back_the_room_of_its_labels(monkeypatch):
     monkeypatch.setattr(series, "PLACED_BYTES_MAX", series.SERIES_BYTES + 30)
-    reader = SeriesReader(POLICY, Directory())
+    reader = SeriesReader(POLICY, directory := Directory())
     reads = count_reads(reader, monkeypatch)
-    for value, start in (0, 1), (0, 1001), (50, 1002):
+    stored(reader, [0], 1)
+    directory.update({"h0": []}, {})
+    for value, start in (0, 2), (50, 3):
         stored(reader, [value], start)
     assert len(reads) == 2
+
+
+COUNTERS = """
+signals:
+  disk: {of: host}
+  root: {of: host, metric: disk, where: [device=sda]}
+  errors: {of: host, metric: errors_total, rate_s: 60}
+  root_errors: {of: host, metric: errors_total, rate_s: 60, where: [device=sda]}
+  burn_in: {of: host, role: fact}
+conditions:
+  full: {signal: disk, fires: {above: 0.5}, clears: {below: 0.5}}
+"""
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_labels_that_are_due_are_stored_as_if_their_series_had_been_read_again(seed, monkeypatch):
+    def read_again(kept, numbers, stand_ins):
+        raise AssertionError("they were all made stale")
+
+    draw, now, (quick, slow) = random.Random(seed), 1000.0, (Gateway(COUNTERS), Gateway(COUNTERS))
+    reads, metrics = count_reads(quick.reader, monkeypatch), ("disk", "errors_total", "burn_in", "other")
+    every = [(name, {"host": "h0", "device": device}) for name in metrics for device in ("sda", "sdb")]
+    monkeypatch.setattr(slow.reader._kept, "to_label_again", read_again)
+    for _ in range(40):
+        now += draw.choice([15, 15, 130, 1000])
+        sent = [(*labelled, [draw.randrange(2)]) for labelled in draw.sample(every, 6)]
+        kept = slow.reader._kept._traits
+        kept["version"][kept["labelled_until"] < now] = -1
+        for gateway in quick, slow:
+            gateway.take(decode_remote_write(write_request(*sent, start=now), gateway.reader, None))
+        assert quick.entries[-1].payload == slow.entries[-1].payload
+    assert len(reads) == len(every)
+
+
+def test_a_series_is_read_again_once_its_pod_has_been_gone_for_an_hour(monkeypatch):
+    reader = SeriesReader(POLICY, directory := Directory())
+    for pods in {"10.0.0.1:80": "h1", "10.0.0.2:80": "h1"}, {"10.0.0.2:80": "h1"}:
+        directory.update({"h1": []}, {"web": pods}, {"web": {address: address for address in pods}})
+    body = write_request(("error_rate", {"service": "web", "node": "h1", "instance": "10.0.0.1:80"}, [1]))
+    reads = count_reads(reader, monkeypatch)
+    for leaving_s, count in (3600, 1), (3600, 1), (0, 2), (0, 2):
+        monkeypatch.setattr("galewatch.ingest.directory.LEAVING_S", leaving_s)
+        directory.follow_leavers([], 0)
+        decode(body, reader)
+        assert len(reads) == count
 
 
 def test_labels_that_never_repeat_take_bounded_memory_and_leave_room_for_declared_signals(monkeypatch):

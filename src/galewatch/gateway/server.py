@@ -165,7 +165,7 @@ def _express_routes(app: web.Application) -> dict[str, ExpressRoute]:
     }
     return {
         name: ExpressRoute(
-            functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query
+            functools.partial(handle, name, handlers[name]), frozenset(openapi.OPERATIONS[name].query)
         )
         for name in EXPRESS
     }

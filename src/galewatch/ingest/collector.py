@@ -82,7 +82,7 @@ class Collected:
     unread: set[int]
     """The rows that the signal of their name does not read."""
     labelling: Labelling
-    """Whoever stores the rows should `confirm` that, or the next request's series will be read afresh too."""
+    """Whoever stores the rows should `confirm` that, or the next request's series will be due too."""
 
     @property
     def count(self) -> int:

@@ -89,8 +89,9 @@ class Directories(Directory):
                 ((service.removeprefix(prefix), id_), leaver and _own_leaver(prefix, leaver))
             )
         for site in UNNAMED, *self._named:
-            if site in by_site or self.at(site).leavers.all:
-                Directory.follow_leavers(self.at(site), by_site[site], log_time)
+            directory = self.at(site)
+            if site in by_site or directory.leavers.all or directory._left_at:
+                Directory.follow_leavers(directory, by_site[site], log_time)
 
 
 class _News:

@@ -78,9 +78,8 @@ class Directory:
     def recall(self, renamed_ago_s: Mapping[str, float]) -> None:
         """After `fill`. Those of these names that no service has now have left."""
         now = time.monotonic()
-        self._left_at.update(
-            (name, now - ago_s) for name, ago_s in renamed_ago_s.items() if name not in self.owners
-        )
+        for name in sorted(renamed_ago_s.keys() - self.owners.keys(), key=lambda name: -renamed_ago_s[name]):
+            self._left_at[name] = now - renamed_ago_s[name]
 
     def update(
         self,
@@ -111,6 +110,15 @@ class Directory:
                 self.leavers.add(new)
         if changed := [*changed, *self.leavers.expire(log_time)]:
             self._note_changes(name for one in changed if one for name in one.names)
+        self._end_leaving()
+
+    def _end_leaving(self) -> None:
+        """Forgets the names that left long ago, and has the series that rest on them read again."""
+        left_at, ended, now = self._left_at, [], time.monotonic()
+        while left_at and (len(left_at) > LEAVING_MAX or now - next(iter(left_at.values())) >= LEAVING_S):
+            ended.append(left_at.popitem(last=False)[0])
+        if ended:
+            self._note_changes(ended)
 
     def _note_changes(self, changed: Iterable[str]) -> None:
         self.changes.note(self.buckets_of(changed))
@@ -215,8 +223,9 @@ class Directory:
             self._left_at.pop(name, None)
         elif was_listed:
             self._left_at[name] = time.monotonic()
+            self._left_at.move_to_end(name)
             if len(self._left_at) > LEAVING_MAX:
-                self._left_at.popitem(last=False)
+                self._end_leaving()
 
     def _own(self, name: str, service: str) -> None:
         owners = self.owners.setdefault(name, service)

@@ -4,7 +4,7 @@ The fold is given the labels:
 
 - of a sample that meets some condition's `fires`. So it has the labels of a series when that fires, and needs
   to keep none of a healthy one.
-- of a series that is `ALWAYS_LABELLED`, a fact or a deploy, when `SeriesReader.look_up` has just read them.
+- of a series that is `ALWAYS_LABELLED`, a fact or a deploy, when `SeriesReader.look_up` marks them as due.
   It does so for a new series, and then every quarter of an hour or sooner.
 - of a query's element whose labels count the series under it. See `evidence/sums.py`.
 

@@ -54,7 +54,7 @@ SERIES_BYTES = 520
 NAMES_MAX = 12
 NAME = "__name__"
 LABELLED_FOR_S = 900.0
-"""A placed series is read again after between half of this and all of it."""
+"""A placed series is labelled again after between half of this and all of it."""
 
 PLACED = 1
 """A series' flag: its signal is declared, and its labels name a subject."""
@@ -96,7 +96,7 @@ TRAITS = np.dtype(
         ("low", np.float64),  # A value outside these two may make a condition fire.
         ("high", np.float64),
         ("packed_size", np.int64),  # Of `Series.packed`.
-        ("labelled_until", np.float64),  # A sample with a later `ts` has its labels read again.
+        ("labelled_until", np.float64),  # A sample with a later `ts` has its labels stored again.
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
         ("names", np.int64, NAMES),  # These two are as `Hasher.events` gives them.
         ("marks", np.int64),
@@ -157,7 +157,7 @@ class Series(Event, gc=False):
         return msgspec.structs.replace(self, traits=traits, copies=copies)
 
     def note_labelled(self, position: int, ts: float) -> None:
-        """Its labels are in the log. Series take turns to be read again, so that no scrape pays for all."""
+        """Its labels are in the log. Series take turns to be due again, so that no scrape pays for all."""
         if self.kept:
             kept, number, stand_in = self.kept
             until = ts + self.labelled_for_s * (1 - position // 512 % 32 / 64)
@@ -176,10 +176,23 @@ class _Kept:
         """With those that were dropped, whose keys keep their numbers."""
         return self._count
 
-    def get(self, keys: Integers) -> tuple[NDArray[np.object_], Traits]:
+    def get(self, keys: Integers) -> tuple[Integers, NDArray[np.object_], Traits]:
         with self._lock:
             numbers = self._numbers.get(keys)
-            return self._series.take(numbers), self._traits.take(numbers)
+            return numbers, self._series.take(numbers), self._traits.take(numbers)
+
+    def to_label_again(self, numbers: list[int], stand_ins: list[Series]) -> list[Series]:
+        """Returns these series as if they had just been read, which would cost far more."""
+        replace, renewed = msgspec.structs.replace, dict[int, Series]()
+        for number, stand_in in zip(numbers, stand_ins, strict=True):
+            if number not in renewed:
+                renewed[number] = series = replace(stand_in, kept=(self, number, stand_in))
+                if stand_in.copies:
+                    series.copies = tuple(
+                        replace(copy, traits=_unlabelled(copy.traits), kept=(self, 0, copy))
+                        for copy in stand_in.copies
+                    )
+        return [renewed[number] for number in numbers]
 
     def drop(self, keys: Integers) -> None:
         with self._lock:
@@ -232,6 +245,13 @@ _Meaning = tuple[Series, set[int], _Fields]
 _ONE_SITE = SiteRoutes({})
 _UNSEEN = Series(0, "")
 _traits = attrgetter("traits")
+
+
+def _unlabelled(packed: bytes) -> bytes:
+    """Returns a copy's traits as they are until its labels have been stored. Only a placed one has any."""
+    traits = np.frombuffer(packed, TRAITS).copy()
+    traits["labelled_until"][traits["flags"] & PLACED != 0] = 0
+    return traits.tobytes()
 
 
 def _pack_labels(labels: dict[str, str]) -> bytes:
@@ -436,10 +456,13 @@ class SeriesReader:
     def _look_up(
         self, keys: Integers, ts: Floats, read: Callable[[Integers], Iterable[Series]]
     ) -> tuple[NDArray[np.object_], Traits]:
-        series, traits = (kept := self._kept).get(keys)
+        numbers, series, traits = (kept := self._kept).get(keys)
         is_stale = greatest_at(self._directory.changes.changed_at, traits["buckets"]) > traits["version"]
         until = traits["labelled_until"]
-        is_stale |= (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
+        is_due = (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
+        if len(rows := np.flatnonzero(is_due & ~is_stale)):
+            series[rows] = _objects(kept.to_label_again(numbers[rows].tolist(), series[rows].tolist()))
+            until[rows] = 0
         if len(rows := np.flatnonzero(is_stale)):
             _, firsts, which = np.unique(keys[rows], return_index=True, return_inverse=True)
             read_rows = rows[np.sort(firsts)]  # One for each series.

@@ -345,6 +345,7 @@ class LabelReader:
         directory, address = self._directory, self._value(self.roles.address)
         if not address or service not in directory.instance_ids:
             return None
+        self.consulted.append(address)
         if directory.is_leaving(address) or (
             directory.lists_addresses(service) and not self._is_host(address)
         ):

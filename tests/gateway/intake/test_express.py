@@ -32,6 +32,9 @@ SOUND = [
     post(bytes(600_000) + post()),
     post(bytes(300_000)),
     post(target=b"/?producer=a%20b&seq=1"),
+    post(target=b"/?site=east&seq=2&producer=p"),
+    post(target=b"/?site=east&site=west"),
+    post(target=b"/?site=a=b&other="),
     post(more=b"X:  spaced \r\n"),
     post(more=b"x: a: b\r\nConnection: keep-alive\r\n"),
     post(more=b"Content-Encoding: br\r\n"),
@@ -60,7 +63,7 @@ async def serving(contexts, is_express=True):
     app[bodies.UPLOADS] = Transfers(1 << 26)
     app.add_routes([web.route("*", path, handle) for path in ("/", "/other")])
     await (runner := web.AppRunner(app, auto_decompress=False)).setup()
-    routes = {"POST /": ExpressRoute(partial(as_json_errors, handler=handle), True)}
+    routes = {"POST /": ExpressRoute(partial(as_json_errors, handler=handle), {"producer", "seq", "site"})}
     held = Connections(
         10, int, kind=partial(ExpressConnection, app, routes) if is_express else HttpConnection
     )

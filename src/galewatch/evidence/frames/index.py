@@ -3,6 +3,7 @@
 import codecs
 import contextlib
 import copy
+import struct
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
@@ -10,9 +11,11 @@ from itertools import repeat
 from operator import attrgetter
 from typing import Self, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
+from xxhash import xxh3_128_digest
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import EXACT_BELOW, FINER_THAN_SECONDS, Event, parse_pieces, pod_numbers
@@ -34,7 +37,10 @@ Slots = Mapping[Subject, Sequence[int]]
 
 ALERTS, QUERIES = "alertmanager", "query"
 """The sources whose events may be about all of a signal's subjects."""
+KNOWN_LABELS_MAX = 250_000
+"""They take about 40 MB."""
 _DOUBLE_MAX = 1e308
+_encode, _pack_hashes = msgspec.msgpack.encode, struct.Struct("=3q").pack
 _text, _labels, _instance = attrgetter("text"), attrgetter("labels"), attrgetter("instance")
 _key = attrgetter("signal", "service", "host", "tenant")
 
@@ -56,15 +62,18 @@ class SeriesIndex:
         self._facts = {name for name, signal in signals.items() if signal.role == "fact"}
         self._signals, self._labels = dict(signals), labels or Labels()
         self._spells_out = False
+        self._known_labels: dict[bytes, bytes] = {}
+        """What `_hash_labels` gave, by a digest of its arguments."""
         self._read_blocks()
         self._set_absent(self._is_superseded.repeat(np.diff(catalog.starts, prepend=0)))
 
     def _read_blocks(self) -> None:
         blocks, self.routing = self.catalog.blocks, SignalRouting(self.catalog, self._signals, self._labels)
         keyed = self._stated | self.routing.routed
-        # These two are for `STRAY`, and then for each block.
+        # These three are for `STRAY`, and then for each block.
         self._is_superseded = np.array([True, *(one.of != self._subjects[one.signal] for one in blocks)])
         self._is_keyed = np.array([True, *(one.signal in keyed for one in blocks)])
+        self._is_hosts = np.array([False, *(block.of == "host" for block in blocks)])
         for cached in "freed_at", "_always_keyed":
             vars(self).pop(cached, None)
 
@@ -342,27 +351,38 @@ class SeriesIndex:
     ) -> tuple[Integers | None, Integers | None, Integers | None]:
         """And their kinships and targets. Labels tell apart the series of plain events too. One with an empty
         value is no label."""
-        variants = kinships = targets = None
-        count = len(series)
-        for detail in details:
-            if detail.key and detail.key[0] in self._facts:
-                variants = np.zeros(count, np.int64) if variants is None else variants
-                variants[detail.row] = BARE
-            if detail.labels and (detail.key is None or detail.key[0] in self._declared):
-                variants = np.zeros(count, np.int64) if variants is None else variants
-                if labels := {name: value for name, value in detail.labels.items() if value}:
-                    is_of_host = self._is_of_host(detail, series.item(detail.row))
-                    scraper, address = self._scrapers.take(labels, is_of_host)
-                    if address and (is_of_host or (detail.key and detail.key[0] in self._facts)):
-                        targets = np.zeros(count, np.int64) if targets is None else targets
-                        targets[detail.row] = unscraped(address)
-                    variants[detail.row] = variant(Origin.PLAIN, labels, None, scraper)
-                    kinships = np.zeros(count, np.int64) if kinships is None else kinships
-                    kinships[detail.row] = kinship(labels)
-        return variants, kinships, targets
+        facts = [detail.row for detail in details if detail.key and detail.key[0] in self._facts]
+        labelled = [
+            detail
+            for detail in details
+            if detail.labels and (not detail.key or detail.key[0] in self._declared)
+        ]
+        if not (facts or labelled):
+            return None, None, None
+        variants, kinships, targets = columns = np.zeros((3, len(series)), np.int64)
+        variants[facts], rows = BARE, [detail.row for detail in labelled]
+        blocks = self.catalog.starts.searchsorted(series[rows], side="right")
+        known, found = self._known_labels, []
+        for detail, is_of_host in zip(labelled, self._is_hosts.take(blocks).tolist(), strict=True):
+            is_fact = False
+            if detail.key:
+                is_of_host, is_fact = self._subjects[detail.key[0]] == "host", detail.key[0] in self._facts
+            key = xxh3_128_digest(_encode(detail.labels), is_of_host + 2 * is_fact)
+            if (hashes := known.get(key)) is None:
+                if len(known) >= KNOWN_LABELS_MAX:
+                    known.clear()
+                hashes = known[key] = self._hash_labels(detail.labels or {}, is_of_host, is_fact)
+            found.append(hashes)
+        columns[:, rows] = np.frombuffer(b"".join(found), np.int64).reshape(-1, 3).T
+        return variants, kinships if kinships.any() else None, targets if targets.any() else None
 
-    def _is_of_host(self, detail: Detail, series: int) -> bool:
-        return (self._subjects[detail.key[0]] if detail.key else self.catalog.block_of(series).of) == "host"
+    def _hash_labels(self, sent: dict[str, str], is_of_host: bool, is_fact: bool) -> bytes:
+        """Returns a plain event's variant, kinship and target."""
+        if not (labels := {name: value for name, value in sent.items() if value}):
+            return _pack_hashes(BARE * is_fact, 0, 0)
+        scraper, address = self._scrapers.take(labels, is_of_host)
+        target = unscraped(address) if address and (is_of_host or is_fact) else 0
+        return _pack_hashes(variant(Origin.PLAIN, labels, None, scraper), kinship(labels), target)
 
     def _finish(
         self,
@@ -419,7 +439,7 @@ class SeriesIndex:
             variants,
             catalog.epoch_start,
             unmatched,
-            pods if pods is not None and pods.any() else None,
+            pods if pods is not None and np.count_nonzero(pods) else None,
             instances,
             kinships,
             b"",

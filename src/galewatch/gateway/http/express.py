@@ -13,13 +13,13 @@ import functools
 import math
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from email.utils import formatdate
 from typing import NamedTuple, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from multidict import CIMultiDict
+from multidict import CIMultiDict, MultiDict
 
 from galewatch.gateway.http.bodies import WHOLE
 from galewatch.gateway.http.connections import Connections, HttpConnection
@@ -33,10 +33,12 @@ BODY_PATIENCE_S, STEP_BYTES = 0.05, 128 << 10
 which shares out room and may send their producers elsewhere."""
 
 _HEAD = re.compile(
-    r"((?:GET|POST|PUT|PATCH) /[\w/.-]*)(?:\?producer=([\w.~-]+)&seq=(\d+)|(\?[!-~]*))? HTTP/1\.1\r\n"
+    r"((?:GET|POST|PUT|PATCH) /[\w/.-]*)(?:\?([!-~]*))? HTTP/1\.1\r\n"
     r"((?:(?!(?i:content-length):).*+\n)*+)(?:(?i:content-length): (\d{1,10})\r\n((?s:.*)))?",
     re.ASCII,
 )
+_PLAIN_QUERY = re.compile(r"[a-z]+=[\w.~-]+(?:&[a-z]+=[\w.~-]+)*", re.ASCII)
+"""Nothing in it is escaped."""
 _HEADERS = re.compile(r"(?:[A-Za-z0-9-]+: [!-~][ -~]*+(?<! )\r\n){1,32}")
 _HEADER = re.compile(r"([^:]+): (.+)\r\n")
 _FRAMING = re.compile(
@@ -47,8 +49,8 @@ _FRAMING = re.compile(
 class ExpressRoute(NamedTuple):
     handler: Handler
     """It raises nothing, and its answer is small."""
-    is_numbered: bool
-    """Whether it takes `producer` and `seq`."""
+    parameters: Set[str]
+    """Those that its query may have."""
 
 
 class _Request(dict[object, object]):
@@ -57,7 +59,7 @@ class _Request(dict[object, object]):
     app: web.Application
     method: str
     path: str
-    query: dict[str, str]
+    query: MultiDict[str]
     headers: CIMultiDict[str]
     content_length: int
     remote: str | None
@@ -137,12 +139,12 @@ class ExpressConnection(HttpConnection):
         head = data[: body_starts - 2].decode("latin-1")
         if not (match := _HEAD.fullmatch(head)):
             return None
-        name, producer, seq, other_query, before, length, after = match.groups()
+        name, query_text, before, length, after = match.groups()
         if (headers := _plain_headers(before + (after or ""))) is None:
             return None
         self._servers_bytes = ends = body_starts + int(length or 0)
         route = self._routes.get(name)
-        if not route or other_query or (producer and not route.is_numbered) or ends > BODY_BYTES_MAX:
+        if not route or ends > BODY_BYTES_MAX or (query := _plain_query(query_text, route)) is None:
             return None
         if cast(asyncio.Transport, self._transport).get_write_buffer_size() > UNSENT_BYTES_MAX:
             return None  # Its sender is not reading the answers, and the server holds such a one back.
@@ -153,7 +155,7 @@ class ExpressConnection(HttpConnection):
             self._awaited_bytes = ends
         request, self._servers_bytes = _Request(), 0
         request.method, request.path = name.split()
-        request.query = {"producer": producer, "seq": seq} if producer else {}
+        request.query = query
         request.app, request.remote = self._app, self._remote
         request.headers, request.content_length = headers, ends - body_starts
         return _Arriving(request, route.handler, body_starts, ends)
@@ -207,6 +209,17 @@ class ExpressConnection(HttpConnection):
             if self._kept:
                 self._transport.resume_reading()
                 self.data_received(b"".join(self._take_kept()))
+
+
+def _plain_query(text: str | None, route: ExpressRoute) -> MultiDict[str] | None:
+    if text is None:
+        return MultiDict()
+    if not _PLAIN_QUERY.fullmatch(text):
+        return None
+    words = text.replace("&", "=").split("=")
+    names = words[::2]
+    is_known = len(route.parameters & set(names)) == len(names)
+    return MultiDict(zip(names, words[1::2], strict=True)) if is_known else None
 
 
 @functools.lru_cache(256)

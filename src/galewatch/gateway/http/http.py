@@ -52,6 +52,7 @@ _NEED_ONLY_THE_LOG = frozenset(
 _HEAD = web.RequestKey[Head | str]("head")
 _DIGEST = web.RequestKey("digest", str)
 _ROLE = web.RequestKey[Role]("role")
+_CHECKED = web.RequestKey[tuple[Grant, Role, bool]]("checked")
 
 _COMMANDS = {"tokens": "token", "machines": "machine", "retractions": "retract", "actions": "act"}
 """Every other route begins with the first word of its command."""
@@ -155,6 +156,8 @@ def authorize(request: web.Request, role: Role, *, takes_scopes: bool = False) -
     writes the token's scope into the order, and the gate checks it.
     """
     grant = grant_of(request)
+    if request.get(_CHECKED) == (grant, role, takes_scopes):  # A write asks again once its body has come.
+        return grant.name
     if not grant.may(role):
         error = _BeyondItsRights if role == "admin" and grant.may("operate") else web.HTTPForbidden
         raise error(text=f"the token {grant.name!r} does not have the role {role}")
@@ -164,7 +167,7 @@ def authorize(request: web.Request, role: Role, *, takes_scopes: bool = False) -
     if request.path not in _NEED_ONLY_THE_LOG:
         request.app[BACKEND].check_configured()
         request.app[BACKEND].check_listed()
-    request[_ROLE] = role
+    request[_ROLE], request[_CHECKED] = role, (grant, role, takes_scopes)
     return grant.name
 
 
