@@ -76,7 +76,11 @@ On five machines' real processes, which shared six cores, at a load of 75, with 
 | The console's first screen, after signing in | 0.4 s |
 | `GET /v1/overview`, which each open console asks for every second | 59 to 187 ms |
 
-The overview was the worst gap, since the gate sent every page to the gateway. It now leaves out those that an incident's page replaces everywhere, which took it from 1,403 to 804 kB. The rest is the unfinished actions.
+The overview was the worst gap, since the gate sent every page to the gateway. It now leaves out those that an incident's page replaces everywhere, which took it from 1,403 to 804 kB. The rest is the unfinished actions, all of which the gate sent at that time.
+
+With 1,000 incidents of ten hosts each, at a load of 110, `GET /v1/incidents` took 9 to 148 ms, the overview 20 to 42 ms, each command about 0.6 s, and the console's first screen 0.15 s.
+
+The pages' review was suspected of the longest rounds when 40,000 hosts recover, since it sorted all of a shared page's sources twice. That was wrong: its longest run was 30 ms, and taking the newest source without sorting made that 25.
 
 ## The stored logs
 

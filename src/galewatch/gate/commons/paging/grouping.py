@@ -199,7 +199,12 @@ class IncidentPages:
             first.summary + (f" (and {len(others)} more)" if others else "")
             for first, *others in by_kind.values()
         ]
-        targets = {source.target for page in replaced for source in self._sources.by_key.get(page.key, ())}
+        targets = {
+            source.target
+            for page in replaced
+            for source in self._sources.by_key.get(page.key, ())
+            if PAGER in page.replaced_by or self._sources.incident_of(page.key, source) == incident
+        }
         targets.update(page.about.target for page in replaced if page.about.target)
         heading, details = self.describe(incident)
         details |= {

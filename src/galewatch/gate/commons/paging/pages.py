@@ -268,25 +268,26 @@ class Pages:
                 self._resolve(page.key)
         listing.forget_resolved()
 
-    def _given(self, page: Page) -> list[Given]:
-        """Returns what each source of a page says, the newest last. A page with none speaks for itself."""
-        found = self._sources.given(page.key)
-        if page.key in self._sources.overflowed:
-            return [Given(after, _overflowing(request)) for after, request in found]
-        own = PageRequest(page.about, page.summary, page.details, goes_alone=page.goes_alone)
-        return found or [Given(0, own)]
+    def _request_in(self, page: Page, given: Given | None) -> PageRequest:
+        """Returns what a source says, as its page would put it. A page with no source speaks for itself."""
+        if given is None:
+            return PageRequest(page.about, page.summary, page.details, goes_alone=page.goes_alone)
+        return _overflowing(given.request) if page.key in self._sources.overflowed else given.request
+
+    def _newest(self, page: Page) -> PageRequest:
+        return self._request_in(page, self._sources.newest(page.key))
 
     def _reword(self, page: Page) -> None:
         """A source has left. If nobody has been told of any that remain, the page is soon raised again."""
-        each = self._given(page)
-        told = [given.request for given in each if given.after < page.number]
-        if len(told) < len(each):
-            newest = each[-1].request
-            self._add_news(newest if told else newest._replace(is_urgent=True))
-        request = told[-1] if told else each[-1].request
+        request = self._request_in(page, newest := self._sources.newest(page.key))
+        if newest and newest.after >= page.number:
+            told = self._sources.newest(page.key, before=page.number)
+            self._add_news(request if told else request._replace(is_urgent=True))
+            request = self._request_in(page, told or newest)
         summary, details = self._sources.worded(request)
         self.listing.put(page.key, replace(page, summary=summary, details=details))
-        self._check_labels(request)
+        if self._misleads(page):
+            self._add_urgent_news(request)
         if page.sent_to and self._routing.has_open_incidents:
             self._state.to_reroute[page.key] = True  # That may have been its last outsider.
 
@@ -297,24 +298,25 @@ class Pages:
     def _reroute(self, page: Page) -> None:
         sent, replaced_by = self.of_incidents.split(self._audience(page), page)
         if not sent <= page.sent_to:
-            self._raise(self._state.news.get(page.key) or self._given(page)[-1].request)
+            self._raise(self._state.news.get(page.key) or self._newest(page))
         elif not is_overflow(page.key):
             # Even if its route is the same, a leftover may have lost its cause.
             self.listing.put(page.key, page.with_route(sent, replaced_by))
             if any(self.of_incidents.stands(replaced_by[name], name) for name in sent & replaced_by.keys()):
                 self._state.to_reroute[page.key] = True
-            if page.labels:
-                self._check_labels(self._given(page)[-1].request)
+            if self._misleads(self._listed[page.key]):
+                self._add_urgent_news(self._newest(page))
 
-    def _check_labels(self, request: PageRequest) -> None:
-        """Alertmanager or a webhook may route by a page's labels. It is raised again once they fit nobody."""
-        page = self._listed[request.key.text]
+    def _misleads(self, page: Page) -> bool:
+        """Alertmanager or a webhook may route by a page's labels. This tells whether those fit no source."""
         if is_overflow(page.key) or not self._routing.may_route_by_labels(
             {*page.receivers, *page.replaced_by}
         ):
-            return
-        if not any(page.labels.items() <= labels.items() for labels in self._sources.labels(page.key)):
-            self._add_news(request._replace(covers_others=False, is_urgent=True))
+            return False
+        return not any(page.labels.items() <= labels.items() for labels in self._sources.labels(page.key))
+
+    def _add_urgent_news(self, request: PageRequest) -> None:
+        self._add_news(request._replace(covers_others=False, is_urgent=True))
 
     # Raising
 

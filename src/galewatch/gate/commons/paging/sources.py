@@ -1,6 +1,7 @@
 """The sources of each page: what they say, their labels, and so who should get the page."""
 
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import chain
@@ -49,15 +50,17 @@ class PageSources:
 
     # Words
 
-    def given(self, page_key: str) -> list[Given]:
-        """Returns what each source of a standing page says, the newest last."""
-        found = [
-            given
-            for key in sorted(self.overflowed.get(page_key, [page_key]))
-            for _, given in sorted(self.by_key.get(key, {}).items())
-        ]
-        found.sort(key=lambda given: given.after)
-        return found
+    def newest(self, page_key: str, before: float = math.inf) -> Given | None:
+        """Returns what the newest source of a standing page says, or the newest of those that joined before
+        the page with this number was raised."""
+        joined = (
+            (given.after, key, source)
+            for key in self.overflowed.get(page_key, [page_key])
+            for source, given in self.by_key.get(key, {}).items()
+            if given.after < before
+        )
+        last = max(joined, default=None)
+        return self.by_key[last[1]][last[2]] if last else None
 
     def worded(self, request: PageRequest) -> tuple[str, dict[str, str]]:
         """Returns a summary and details that speak for all the sources of the request's page."""
