@@ -733,11 +733,11 @@ BUGS = [
         {"if change.session and change.session not in flags.following:": "if False:"},
     ),
     Bug(
-        "take a service twice in one run of moves",
+        "keep the hash of a description that has changed",
         "patches",
         "layouts |.*(Index|Value|Key)Error",
-        "policy/patching/mover.py",
-        {"slots[update.service]) in items or": "slots[update.service]) < 0 or"},
+        "policy/patching/patcher.py",
+        {"        topology.moves.forget(slot)\n": ""},
     ),
     Bug(
         "take a new version for a mere move",
