@@ -110,5 +110,13 @@ def _bodies(items: Iterator[object]) -> Iterator[memoryview]:
         yield memoryview(_encode(some))[1 if len(some) < 16 else 3 :]
 
 
+def array_header(count: int) -> bytes:
+    return _header(_ARRAY_32, count)
+
+
+def bytes_header(size: int) -> bytes:
+    return _header(_BIN_32, size)
+
+
 def _header(kind: bytes, length: int) -> bytes:
     return kind + length.to_bytes(4, "big")

@@ -20,6 +20,7 @@ import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from galewatch.capture import Captured, Parts, array_header, bytes_header
 from galewatch.native.arenas import lengthened as lengthened
 from galewatch.native.arenas import lengthened_in_place, with_room
 from galewatch.native.texts import Texts
@@ -52,7 +53,7 @@ BLANK = -1
 SUBJECTS: tuple[Subject, ...] = get_args(Subject)
 TEXT_COLUMNS = "hosts", "tenants", "services", "instance_ids"
 """The fields of a catalog that have a text for each slot."""
-_NAMED_AT_ONCE = 4096
+_NAMED_AT_ONCE, _CLOSED_AT_ONCE, _CLOSING_THREADS = 4096, 1 << 18, 4
 
 
 def needed_names(key: Key, of: Subject | None) -> Key:
@@ -64,6 +65,10 @@ def needed_names(key: Key, of: Subject | None) -> Key:
         host if of in ("host", "instance") else None,
         tenant if of == "tenant" else None,
     )
+
+
+def target_names(of: Subject, name: str) -> Names:
+    return *needed_names(("", name, name, name), of)[1:], None
 
 
 def _as_array(stored: Sequence[int], count: int) -> Numbers:
@@ -80,6 +85,18 @@ def as_texts(stored: Any, blank: Any = "") -> Texts[Any]:
 def encode_stored(state: object) -> bytes:
     """Returns the MessagePack of something that holds columns of texts."""
     return msgspec.msgpack.encode(state, enc_hook=Texts.encoded)
+
+
+def _texts_in_pieces(texts: Texts[str]) -> Parts:
+    yield (header := array_header(len(texts)))
+    for start in range(0, len(texts), _CLOSED_AT_ONCE):
+        yield memoryview(texts.picked(slice(start, start + _CLOSED_AT_ONCE)).encoded())[len(header) :]
+
+
+def _narrowed_in_pieces(column: Numbers) -> Parts:
+    yield bytes_header(4 * len(column))
+    for start in range(0, len(column), _CLOSED_AT_ONCE):
+        yield column[start : start + _CLOSED_AT_ONCE].astype("<i4").data
 
 
 class SeriesBlock(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -162,15 +179,24 @@ class Catalog(msgspec.Struct, dict=True):
 
     def as_closed(self) -> bytes:
         """Returns one line of JSON, with only what it takes to name the series of this epoch's frames."""
-        narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in self.instances.items()}
-        fields: dict[str, object] = msgspec.structs.asdict(self) | narrow | {"freed": {}}
-        return msgspec.json.encode(_Closed(zstandard.compress(encode_stored(fields), 1)))
+        fields: dict[str, Parts] = {
+            name: [msgspec.msgpack.encode(getattr(self, name))]
+            for name in ("version", "blocks", "epoch_start")
+        }
+        fields |= {name: _texts_in_pieces(getattr(self, name)) for name in TEXT_COLUMNS}
+        fields |= {f"instance_{of}s": _narrowed_in_pieces(column) for of, column in self.instances.items()}
+        # Patches wait meanwhile, so other threads compress each piece while this one makes the next.
+        compressor = zstandard.ZstdCompressor(1, threads=_CLOSING_THREADS).compressobj()
+        packed = b"".join([*map(compressor.compress, Captured(fields.items())), compressor.flush()])
+        return msgspec.json.encode(_Closed(packed))
 
     @staticmethod
     def of_closed(line: bytes) -> "Catalog":
         """Earlier releases wrote the catalog itself as JSON, which for a large fleet fits no message."""
         if packed := msgspec.json.decode(line, type=_Closed).packed:
-            return msgspec.msgpack.decode(zstandard.decompress(packed), type=Catalog)
+            return msgspec.msgpack.decode(
+                zstandard.ZstdDecompressor().decompressobj().decompress(packed), type=Catalog
+            )
         return Catalog(**msgspec.structs.asdict(msgspec.json.decode(line, type=_CatalogAsJson)))
 
     def names(self, of: Subject) -> Texts[str]:
@@ -189,8 +215,7 @@ class Catalog(msgspec.Struct, dict=True):
         if of == "instance":
             service, host = self.services[self.instance_services[slot]], self.hosts[self.instance_hosts[slot]]
             return service, host, None, self.instance_ids[slot] or None
-        name = self.names(of)[slot]
-        return *needed_names(("", name, name, name), of)[1:], None
+        return target_names(of, self.names(of)[slot])
 
     def names_of_instances(self, slots: Numbers) -> tuple[list[str], list[str], list[str]]:
         """Their services, their hosts and their ids."""

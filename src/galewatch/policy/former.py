@@ -7,14 +7,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import zstandard
+from msgspec.structs import force_setattr
+from numpy.typing import NDArray
 
-from galewatch.policy.catalog import Catalog, Names, Numbers
+from galewatch.native.texts import Texts
+from galewatch.policy.catalog import NO_TEXTS, Catalog, Names, Numbers, target_names
 from galewatch.policy.schema import Subject
 
 FORMER_NAMES_S = 10.0
 """Of log time. The log refuses a frame whose numbers are half as old, if a patch has come since."""
 
-_encode = msgspec.msgpack.encode
 _BySlot = dict[Subject, dict[int, Names]]
 
 
@@ -24,24 +26,44 @@ class Freed(msgspec.Struct, frozen=True, dict=True):
     first_version: int
     last_version: int
     time: float
-    packed: bytes
-    """Names by subject and slot."""
+    packed: bytes = b""
+    """Releases up to 0.9.0 kept targets' names here, by subject and slot."""
     instances: bytes = b""
-    instance_ids: list[str] = []
-    """Instances are many, so they go in columns: slots in order, services' slots, hosts' slots, and ids."""
+    """Three columns of 32-bit numbers: their slots in order, their services' slots and their hosts' slots."""
+    instance_ids: msgspec.Raw = NO_TEXTS
+    targets: dict[Subject, tuple[bytes, msgspec.Raw]] = {}
+    """For each sort: the slots in order, and an array of their names."""
+
+    def __post_init__(self) -> None:
+        """A `Raw` that has just been decoded keeps all the bytes around it."""
+        force_setattr(self, "instance_ids", self.instance_ids.copy())
+        self.targets.update({of: (slots, names.copy()) for of, (slots, names) in self.targets.items()})
 
     @cached_property
     def _by_slot(self) -> _BySlot:
-        return msgspec.msgpack.decode(zstandard.decompress(self.packed), type=_BySlot)
+        return msgspec.msgpack.decode(zstandard.decompress(self.packed), type=_BySlot) if self.packed else {}
+
+    @cached_property
+    def _texts(self) -> dict[Subject, Texts[str]]:
+        texts = {of: Texts(names, "") for of, (_, names) in self.targets.items()}
+        texts["instance"] = Texts(self.instance_ids, "")
+        return texts
 
     def names_of(self, of: Subject, slot: int) -> Names | None:
-        return self._by_slot.get(of, {}).get(slot)
+        if of not in self.targets:
+            return self._by_slot.get(of, {}).get(slot)
+        at = _place_of(slot, np.frombuffer(self.targets[of][0], "<i4"))
+        return None if at is None else target_names(of, self._texts[of][at])
 
     def instance(self, slot: int) -> tuple[int, int, str] | None:
         slots, services, hosts = np.frombuffer(self.instances, "<i4").reshape(3, -1)
-        if (at := int(slots.searchsorted(np.int32(slot)))) < len(slots) and slots[at] == slot:
-            return services.item(at), hosts.item(at), self.instance_ids[at]
-        return None
+        at = _place_of(slot, slots)
+        return None if at is None else (services.item(at), hosts.item(at), self._texts["instance"][at])
+
+
+def _place_of(slot: int, slots: NDArray[np.int32]) -> int | None:
+    at = int(slots.searchsorted(np.int32(slot)))
+    return at if at < len(slots) and slots[at] == slot else None
 
 
 class FormerNames(NamedTuple):
@@ -51,16 +73,15 @@ class FormerNames(NamedTuple):
 
     def keep(self, freed: Mapping[Subject, Numbers], time: float) -> None:
         """Call it before the epoch closes."""
-        catalog = self.catalog
+        catalog, in_order = self.catalog, {of: np.sort(slots, kind="stable") for of, slots in freed.items()}
+        slots = in_order.pop("instance", np.arange(0))
         targets = {
-            of: {slot: catalog.subject_names(of, slot) for slot in slots.tolist()}
-            for of, slots in freed.items()
-            if of != "instance"
+            of: (some.astype("<i4").tobytes(), catalog.names(of).picked(some).encoded())
+            for of, some in in_order.items()
         }
-        packed, slots = zstandard.compress(_encode(targets), 1), np.sort(freed.get("instance", np.arange(0)))
-        numbers = np.array([slots, *(its.take(slots) for its in catalog.instances.values())], "<i4")
-        columns = numbers.tobytes(), catalog.instance_ids.take(slots)
-        self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), packed, *columns))
+        numbers = np.array([slots, *(owners.take(slots) for owners in catalog.instances.values())], "<i4")
+        columns = numbers.tobytes(), catalog.instance_ids.picked(slots).encoded(), targets
+        self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), b"", *columns))
 
     def expire(self, time: float) -> None:
         while self.epochs and self.epochs[0].time + FORMER_NAMES_S < time:

@@ -1,6 +1,7 @@
 """What the inventory has in a rack, on a host, or under a tenant or a service."""
 
 from collections.abc import Iterator
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[int]:
 
 
 def racks(topology: Topology) -> list[str]:
-    return sorted(set(map(topology.racks.__getitem__, topology.targets["host"].values())))
+    return sorted(set(topology.racks.picked(topology.live("host"))))
 
 
 def members(topology: Topology, wanted: ListingRequest) -> Listing:
@@ -36,7 +37,11 @@ def members(topology: Topology, wanted: ListingRequest) -> Listing:
         ]
         return Listing(len(slots), rows)
     if wanted.name == "rack":
-        slots = [one for one in topology.live("host").tolist() if topology.racks[one] == wanted.id]
+        slots = (
+            list(compress(range(len(topology.racks)), map(wanted.id.__eq__, topology.racks)))
+            if wanted.id
+            else []
+        )
     elif (service := topology.targets["service"].get(wanted.id)) is None:
         slots = []
     else:

@@ -20,8 +20,8 @@ def name_under_prefix(topology: Topology, site: str) -> str | None:
     """Returns a name of the site with no name that a new site's prefix would claim, if there is one."""
     slots = {of: _slots_at(topology, of, UNNAMED) for of in TARGETS}
     names = chain(
-        *(map(topology.catalog.names(of).__getitem__, slots[of]) for of in TARGETS),
-        map(topology.racks.__getitem__, slots["host"]),
+        *(topology.catalog.names(of).picked(slots[of]) for of in TARGETS),
+        topology.racks.picked(slots["host"]),
         (topology.groups[topology.service_groups[slot]] for slot in slots["service"]),
         topology.pools.values(),
         chain.from_iterable(topology.depends_on.values()),
@@ -34,7 +34,7 @@ def inventory_in_steps(topology: Topology, site: str) -> Iterator[bytes]:
     """Yields one site's subjects as packed patches. Other patches may be applied between two steps."""
     describe = {"service": topology.__getitem__, "tenant": topology.tenant, "host": topology.host}
     for of in "service", "tenant", "host":
-        names = list(map(topology.catalog.names(of).__getitem__, _slots_at(topology, of, site)))
+        names = topology.catalog.names(of).take(_slots_at(topology, of, site))
         for start in range(0, len(names), SUBJECTS_A_STEP):
             some = filter(topology.targets[of].__contains__, names[start : start + SUBJECTS_A_STEP])
             listed = filterfalse(is_stand_in, some) if of == "tenant" else some

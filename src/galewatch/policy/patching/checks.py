@@ -78,7 +78,8 @@ def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
     wanted = dict.fromkeys(SUBJECTS, 0)
     for of, items in patch.items().items():
         if items:
-            wanted[of] = len({item.id for item in items}.difference(topology.targets[of]))
+            names = list({item.id for item in items})
+            wanted[of] = len(names) - topology.targets[of].count_among(names)
     for service in patch.services:
         wanted["instance"] += _joining(topology, service.id, service.hosts, service.instances)
     for update in patch.updates:
