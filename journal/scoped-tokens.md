@@ -62,3 +62,14 @@ A search with no `since` grows with the history, by about a second for each mill
 
 - The first version added `of` to an action's state in the API, which changed the transcripts of about a hundred stored logs. The gateway now looks it up apart.
 - The check of released folders still expected the role `operate`, and failed for a quarter of an hour, since only tests on real processes reach it.
+
+## Single sign-on
+
+A login is a grant like any other, so it is checked, scoped, listed and revoked by the code above, and outlives the issuer. It is kept by its digest, since a person may have several.
+
+- PyJWT checks the token. Its own client for keys blocks, so the gateway fetches them and keeps them for a minute.
+- The console could exchange its code with the issuer itself, but that would need an exception in its content security policy, and CORS at the issuer. The gateway does it instead.
+- With several groups, one scope for a cancel was not enough. Someone who approves for one team and operates for another could have aborted the first team's running actions. The record now carries both scopes.
+- `galewatch login` prints its token and stores nothing. Writing it to `client.json` could overwrite the only admin token.
+
+It has been tested only against an issuer that the tests mock.

@@ -15,7 +15,7 @@ from galewatch.log.ledger import tokens
 from galewatch.log.ledger.basis import NAMES_AGE_S_MAX, Basis, Outdated
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.ledger.orders import content_hash, pack_record, type_of
-from galewatch.log.ledger.tokens import Grant, Revoke, Tokens, pack_restatement
+from galewatch.log.ledger.tokens import LOGINS_EACH_MAX, Grant, Revoke, Tokens, pack_restatement
 from galewatch.log.messages import AppendAccepted
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch_compat.from_0_5.memory import carry_tokens
@@ -205,3 +205,18 @@ def test_a_new_leader_knows_of_a_revocation_that_it_had_not_seen_commit():
     stage.kill(stage.leader)
     stage.until(lambda: stage.leader)
     assert not is_taken(stage, old)
+
+
+def test_logins_share_a_name_and_go_when_they_expire_or_are_too_many():
+    table = Tokens()
+
+    def log_in(name, digest, time):
+        table.obey(Grant(name, digest, ["read"], 100, is_login=True), time)
+
+    log_in("old@example.com", "old", 0)
+    for number in range(LOGINS_EACH_MAX + 1):
+        log_in("pia@example.com", str(number), 100)
+    assert list(table.logins) == [str(number + 1) for number in range(LOGINS_EACH_MAX)]
+    log_in("eve@example.com", "eve", 101)
+    table.obey(Revoke("pia@example.com"), 102)
+    assert list(table.logins) == ["eve"] and not table.granted

@@ -29,6 +29,7 @@ COMMANDS = {
         "machine": ("machine.grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
     },
     "Use": {
+        "login": ("login:login", "Sign in through a browser, and print a token."),
         "send": ("send:send", "Store the events in a JSON Lines or CSV file."),
         "why": ("why:why", "Explain a decision, or where a target stands."),
         "retract": ("retract:retract", "Retract evidence, and list the decisions that used it."),

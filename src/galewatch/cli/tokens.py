@@ -52,6 +52,8 @@ def list_tokens(cluster: ClusterOption = HERE, token: TokenOption = None, json: 
 
 def _row(listed: dict[str, Any]) -> list[str]:
     roles, select = ", ".join(listed["roles"]), ", ".join(listed.get("select", ()))
+    if "login" in listed:
+        return [listed["name"], "; ".join(listed["login"]), "login", _when(listed["expires"]), ""]
     return [listed["name"], roles, listed["author"], _when(listed["expires"]), select]
 
 
@@ -63,7 +65,7 @@ def _when(expires: float | None) -> str:
 def revoke_token(
     name: str, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
 ) -> None:
-    """Revoke a token on every machine. The one in client.json is named admin."""
+    """Revoke a token, or all of a person's logins, on every machine. The one in client.json is admin."""
     ask(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
     say(f"The token {name} is revoked.")
 

@@ -14,7 +14,8 @@ from galewatch.json_text import decode_written
 
 class Access(msgspec.Struct, frozen=True):
     urls: dict[str, str]
-    token: str
+    token: str = ""
+    """A file that is handed to people who sign in themselves has none."""
     ca: str | None = None
 
     @classmethod

@@ -47,6 +47,7 @@ SETTINGS = (
     "match",
     "retention_s",
     "heal_after_s",
+    "oidc",
 )
 _RATE_NAME = rf"calls_per_s\.(actuator|(actuator|site)\.{ACTUATOR_NAME})"
 SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver|site)\.{ACTUATOR_NAME}|{_RATE_NAME})(?!\n)$"
@@ -416,7 +417,8 @@ class Approve(Order, frozen=True):
     action: str
     approved: bool
     only_if_awaited: bool = False
-    """Its author may rule only on an action that awaits approval."""
+    """Its author may rule only on an action that awaits approval, unless the target is in `operates_on`."""
+    operates_on: Scope = ()
     subject: tuple[Target, str] | None = None
     """The action's target, which the gateway has looked up. The commons checks the scope against it."""
 

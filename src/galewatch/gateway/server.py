@@ -21,6 +21,7 @@ from galewatch.gateway.api import (
     events,
     given_orders,
     incidents,
+    login,
     machines,
     metrics,
     neighbours,
@@ -39,6 +40,7 @@ from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.healing import Healer
+from galewatch.gateway.backend.issuer import Issuer
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.backend.stand_ins import keep_stand_ins
 from galewatch.gateway.http import bodies, connections
@@ -68,6 +70,7 @@ ROUTES = [
     identity.routes,
     incidents.routes,
     lists.routes,
+    login.routes,
     machines.routes,
     metrics.routes,
     openapi.routes,
@@ -106,6 +109,7 @@ async def serve(local_machine: LocalMachine) -> None:
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
     app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "policies")
+    app[login.ISSUER] = Issuer()
     app[neighbours.SESSION] = neighbours.session(local_machine)
     for routes in ROUTES:
         app.add_routes(routes)

@@ -75,7 +75,8 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
         )
     ]
     if revoke_tokens and not revokes_all and (table := found.tokens):
-        orders += [Revoke(name, author=AUTHOR) for name in table.granted]
+        names = dict.fromkeys([*table.granted, *(login.name for login in table.logins.values())])
+        orders += [Revoke(name, author=AUTHOR) for name in names]
     if revokes_all or held is None:
         name = held.name if held else name_a_successor()
         orders.append(

@@ -157,3 +157,9 @@ def test_each_order_is_listed_once_with_its_result_and_no_secret(rig):
         ("root", "token", "eve", "refused", "invalid"),
     ]
     assert rig.listed[2]["reason"] == "upgrade" and "hunter2" not in str(rig.listed)
+
+
+@pytest.mark.parametrize(("host", "error"), [("h1", None), ("h17", "forbidden")])
+def test_a_person_who_approves_everywhere_cancels_other_actions_only_where_they_operate(rig, host, error):
+    action = rig.request("drain_host", host).action.id
+    assert rig.error_of(records.Approve(action, False, True, ADA["scope"], author="pia")) == error

@@ -67,6 +67,8 @@ def _describe(order: records.Order, is_refused: bool) -> tuple[str, str | None, 
             return "retract", target, f"{order.signal} {order.retraction.first} to {order.retraction.last}"
         case records.Setting():
             return "settings", order.name, "set" if order.value or order.digest else "unset"
+        case records.Grant(is_login=True):
+            return "login", None, "; ".join(map(str, order.rights))
         case records.Grant():
             return "token", order.name, f"create {'; '.join(map(str, order.rights))}"
         case records.Revoke():

@@ -20,6 +20,7 @@ from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import OrderAnswer
+from galewatch.gate.state.scopes import surely_in_scope
 from galewatch.policy.world import split_key
 
 
@@ -104,7 +105,10 @@ class Orders(Component):
     def approve(self, order: records.Approve) -> OrderAnswer | None:
         if (act := self._targets.live.get(order.action)) is None:
             return None
-        if order.only_if_awaited and act.approve_by is None:
+        is_listed = act.target in self._summary.targets[act.of]
+        labels = self._summary.fleet.labels_of(act.of, act.target) if is_listed else None
+        may_operate = not order.only_if_awaited or surely_in_scope(order.operates_on, labels)
+        if act.approve_by is None and not may_operate:
             cause = f"action {order.action!r} does not await approval"
             raise Refusal(FORBIDDEN, f"{cause}, and the token {order.author!r} may rule on no other")
         if not order.approved:

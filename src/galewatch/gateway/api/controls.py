@@ -337,8 +337,8 @@ async def post_approval(request: web.Request) -> web.Response:
     given, action = await read_order(request, Reasoned, Reasoned(), "approve"), request.match_info["id"]
     is_approved = request.path.endswith("/approve")
     order = records.Approve(action, is_approved, **signature(request, given, "approve"))
-    if not grant_of(request).may("operate"):
-        order = replace(order, only_if_awaited=True)
+    if (operates_on := grant_of(request).scope_for("operate")) != scope_of(request):
+        order = replace(order, only_if_awaited=True, operates_on=operates_on or ())
     return await _obey_on_action(request, order)
 
 

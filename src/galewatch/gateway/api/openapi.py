@@ -29,6 +29,7 @@ from galewatch.gateway.api import (
     events,
     given_orders,
     incidents,
+    login,
     machines,
     retractions,
     tokens,
@@ -247,6 +248,10 @@ OPERATIONS = {
     "POST /v1/retractions": _order("Retract evidence", retractions.Wanted),
     "GET /v1/retractions": _read("Recent retractions", list[dict[str, Any]]),
     "GET /v1/retractions/{position}": _read("A retraction, and the decisions that relied on its evidence"),
+    "GET /v1/login": Operation(None, "Where people sign in", gives=Body(login.HowToLogIn)),
+    "POST /v1/login": Operation(
+        None, "Get a token for an ID token", (Body(login.Login),), Body(tokens.Token)
+    ),
     "GET /v1/tokens": Operation("admin", "Tokens' names, roles and scopes", gives=Body(list[tokens.Token])),
     "POST /v1/tokens": _order("Create a token", tokens.TokenOrder, tokens.Token, "admin"),
     "POST /v1/tokens/revoke": _order("Revoke a token", tokens.TokenName, role="admin"),

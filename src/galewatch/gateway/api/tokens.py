@@ -1,6 +1,7 @@
 """Creates, lists and revokes tokens. The log's ledger obeys these orders, so they need no gate."""
 
 import base64
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -11,6 +12,8 @@ from galewatch.cluster.config import token_digest
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.api.controls import Lifetime, Reasoned, Select, derived, read_order, signature
 from galewatch.gateway.api.orders import check_generation, check_sender_waits, report
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.sign_on import EMAIL_CHARACTERS_MAX
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, while_authorized
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.tokens import SCOPED_ROLES, Grant, Revoke, Right, Role
@@ -20,10 +23,12 @@ routes = web.RouteTableDef()
 
 
 class TokenName(Reasoned):
+    name: Annotated[str, Meta(min_length=1, max_length=EMAIL_CHARACTERS_MAX)]
+    """A person's address stands for all their logins."""
+
+
+class TokenOrder(Reasoned):
     name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}(?!\n)$")]
-
-
-class TokenOrder(TokenName):
     roles: Annotated[list[Role], Meta(min_length=1, max_length=5)]
     select: Select | None = None
     """Matchers on the inventory's labels. The token may give orders only for the targets that match all."""
@@ -40,9 +45,14 @@ class Token(msgspec.Struct, omit_defaults=True):
     token: str | None = None
     """Shown once, when it is made. The log holds only its SHA-256."""
     reason: str = ""
+    login: list[str] = []
+    """If it is a person's login: each role that their groups give, with the targets that it is for."""
 
     @classmethod
     def of(cls, grant: Grant, token: str | None = None) -> "Token":
+        if grant.is_login:
+            login = list(map(str, grant.rights))
+            return cls(grant.name, grant.roles, grant.author, grant.expires, token=token, login=login)
         select = max((right.select for right in grant.rights), default=())
         return cls(grant.name, grant.roles, grant.author, grant.expires, select, token, grant.reason)
 
@@ -50,7 +60,9 @@ class Token(msgspec.Struct, omit_defaults=True):
 @routes.get("/v1/tokens")
 async def get_tokens(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    return json_response(list(map(Token.of, request.app[BACKEND].tokens.listed())))
+    tokens, now = request.app[BACKEND].tokens, request.app[BACKEND].log.clock.time()
+    logins = [login for login in tokens.table.logins.values() if (login.expires or 0) > now]
+    return json_response(list(map(Token.of, tokens.listed() + logins)))
 
 
 @routes.post("/v1/tokens")
@@ -73,15 +85,20 @@ async def post_token(request: web.Request) -> web.Response:
         token, grant = made_from(
             str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
         )
-    if grant.later_rights and not (await backend.log.status()).is_after_0_9:
-        raise Unavailable(
-            "a token with the role operate, or with `select`, can be made once all five log members have run"
-            " this release: one of 0.9.0 would forget its limits"
-        )
+    if grant.later_rights:
+        await check_members_keep_rights(backend)
     check_generation(request, grant)
     await _obey_in_log(request, grant)
     expires = tokens.table.granted.get(given.name, grant).expires
     return json_response(Token.of(msgspec.structs.replace(grant, expires=expires), token))
+
+
+async def check_members_keep_rights(backend: Backend) -> None:
+    if not (await backend.log.status()).is_after_0_9:
+        raise Unavailable(
+            "a login, or a token with the role operate or with `select`, can be made once all five log"
+            " members have run this release: one of 0.9.0 would forget its limits"
+        )
 
 
 def _rights_in(given: TokenOrder) -> list[Right]:
@@ -105,18 +122,18 @@ async def post_revocation(request: web.Request) -> web.Response:
     return json_response({"revoked": given.name})
 
 
+async def append_change(backend: Backend, order: Grant | Revoke, basis: Basis) -> None:
+    """The log takes it only if the gateway's table is still its own, so it can tell gates its outcome."""
+    table = backend.tokens.table
+    if table.receipt_for(order) is None:
+        foretold = msgspec.structs.replace(order, is_refused=bool(table.objection_to(order)))
+        await backend.gates.append(foretold, basis=basis)
+
+
 async def _obey_in_log(request: web.Request, order: Grant | Revoke) -> None:
     backend = request.app[BACKEND]
-
-    async def append(basis: Basis) -> None:
-        """The log takes it only if this table is still its own, so the record can tell gates its outcome."""
-        table = backend.tokens.table
-        if table.receipt_for(order) is None:
-            foretold = msgspec.structs.replace(order, is_refused=bool(table.objection_to(order)))
-            await backend.gates.append(foretold, basis=basis)
-
     await check_sender_waits(request)
-    await while_authorized(request, append)
+    await while_authorized(request, partial(append_change, backend, order))
     await backend.tokens.reach(await backend.log.barrier())
     if refusal := backend.tokens.table.receipt_for(order):
         raise InvalidInput(refusal)

@@ -24,6 +24,7 @@ from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state import sites
 from galewatch.gate.state.controls import Controls, check_tenants
 from galewatch.gate.state.sites import Site, SiteFields
+from galewatch.gateway.backend import sign_on
 from galewatch.ingest import site_match
 from galewatch.log.archive.archive import check_address
 from galewatch.log.ledger import retention
@@ -109,6 +110,7 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         "reasoner",
         "receiver",
         "match",
+        sign_on.SETTING,
     ):  # JSON, which may come from a file with several lines.
         value = re.sub(r"[\r\n\t]+", " ", value.removeprefix("\ufeff"))
     if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
@@ -117,6 +119,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return reasoner.check(value, f"{name}-{tag}")
     if role_of(name) == "receiver":
         return receiver.check(value, f"{name}-{tag}")
+    if name == sign_on.SETTING:
+        return sign_on.checked(value), None
     if name == site_match.SETTING:
         return site_match.checked(value), None
     if role_of(name) == rate_setting.ROLE:

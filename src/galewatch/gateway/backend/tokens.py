@@ -33,6 +33,7 @@ class TokenCopy:
         return self._tokens
 
     def listed(self) -> list[Grant]:
+        """Returns all but people's logins."""
         return [self._first] * (not self.table.is_first_revoked) + list(self.table.granted.values())
 
     def find(self, digest: str) -> Grant | None:
@@ -52,6 +53,7 @@ class TokenCopy:
 
     def _take(self, tokens: Tokens) -> None:
         self._tokens, self._by_digest = tokens, {grant.digest: grant for grant in tokens.granted.values()}
+        self._by_digest |= tokens.logins
 
     async def reach(self, head: Head) -> None:
         """Makes the copy at least as new as the head."""

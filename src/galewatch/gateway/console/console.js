@@ -4,6 +4,7 @@ import { get, session } from "./api.js";
 import { Health, Outage } from "./health.js";
 import { usePoll } from "./poll.js";
 import { Shell } from "./shell.js";
+import { beginSignOn, finishSignOn } from "./sign_on.js";
 import { html, render, useEffect, useRef, useState } from "./ui.js";
 
 const TOKEN_CHARACTERS_MAX = 1000;
@@ -28,6 +29,14 @@ function SignIn({ cause, onSignIn }) {
 
   useEffect(() => void (unchecked && isCurrent && status.ready && setMessage("The cluster is back: sign in again.")), [status?.ready]);
 
+  const [how, setHow] = useState();
+  useEffect(() => {
+    get("/v1/login").then(setHow, () => setHow(null));
+    finishSignOn()
+      .then(async (token) => token && onSignIn({ token, ...(await get("/v1/whoami", {}, token)) }))
+      .catch((refusal) => setMessage(`Refused: ${refusal.message}.`));
+  }, []);
+
   async function submit(event) {
     event.preventDefault();
     const token = field.current.value.trim();
@@ -51,6 +60,7 @@ function SignIn({ cause, onSignIn }) {
     <label>Token <input id="token" ref=${field} type="password" autocomplete="current-password" /></label>
     <p class="quiet">One that may read, approve or operate. The first is in the cluster's client.json.</p>
     <button class="primary" disabled=${isChecking}>${isChecking ? "Checking…" : "Sign in"}</button>
+    ${how?.authorization_endpoint && html`<button type="button" id="sign-on" onClick=${() => beginSignOn(how)}>Use single sign-on</button>`}
     <p id="sign-in-error" class="bad" role="alert">${message}</p>
     ${unchecked && isCurrent && html`<div class="warnings"><div id="banners" role="alert">
       <${Outage} stops=${status.stops} isCutOff=${!status.ready} />

@@ -7,7 +7,7 @@ tokens, and nobody is let in on its word.
 
 import re
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -27,6 +27,8 @@ _ALSO: dict[Role, tuple[Role, ...]] = {
 
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
+LOGINS_MAX, LOGINS_EACH_MAX = 20_000, 20
+"""Beyond the second, a person's new login ends their oldest."""
 RECEIPTS_MAX = 40_000
 _SUCCESSOR = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
 
@@ -74,6 +76,8 @@ class Grant(TokenChange, frozen=True):
     expires: float | None = None
     """A log time, which the ledger works out. It is not in the order, so that a repeat is the same order."""
     later_rights: tuple[Right, ...] = ()
+    is_login: bool = False
+    """It comes from single sign-on. A person may have several, all under one name."""
 
     @classmethod
     def of(cls, name: str, digest: str, rights: Sequence[Right], **fields: Any) -> "Grant":
@@ -128,6 +132,8 @@ class Tokens(msgspec.Struct):
     is_first_revoked: bool = False
     receipts: dict[int, str] = {}
     """By an order's fingerprint, as in `gate/state/answers.py`: why it was refused, or "". Oldest first."""
+    logins: dict[str, Grant] = {}
+    """By digest, the oldest first. Those that have expired go at the next change."""
 
     def obey(self, order: Grant | Revoke, time: float) -> None:
         if self.receipt_for(order) is not None:
@@ -137,14 +143,27 @@ class Tokens(msgspec.Struct):
             self.receipts[_fingerprint(order)] = refusal
             if len(self.receipts) > RECEIPTS_MAX:
                 del self.receipts[next(iter(self.receipts))]
+        self._end_logins(digest for digest, login in self.logins.items() if (login.expires or 0) <= time)
         if refusal:
             return
-        if isinstance(order, Grant):
-            expires = None if order.expires_s is None else time + order.expires_s
-            self.granted[order.name] = msgspec.structs.replace(order, expires=expires)
-        else:
+        own_logins = [digest for digest, login in self.logins.items() if login.name == order.name]
+        if isinstance(order, Revoke):
             self.is_first_revoked |= order.name == FIRST_TOKEN
             self.granted.pop(order.name, None)
+            self._end_logins(own_logins)
+            return
+        grant = msgspec.structs.replace(
+            order, expires=None if order.expires_s is None else time + order.expires_s
+        )
+        if grant.is_login:
+            self._end_logins(own_logins[: 1 - LOGINS_EACH_MAX])
+            self.logins[grant.digest] = grant
+        else:
+            self.granted[grant.name] = grant
+
+    def _end_logins(self, digests: Iterable[str]) -> None:
+        for digest in list(digests):
+            del self.logins[digest]
 
     def receipt_for(self, order: Grant | Revoke) -> str | None:
         """Returns None for a new order. For a repeat it returns why that was refused, or nothing."""
@@ -153,13 +172,16 @@ class Tokens(msgspec.Struct):
     def objection_to(self, order: Grant | Revoke) -> str:
         """Says why a new order would be refused, or nothing if it would be obeyed."""
         name, is_first = order.name, order.name == FIRST_TOKEN
+        if isinstance(order, Grant) and order.is_login:
+            return f"there are {LOGINS_MAX} logins, which is the limit" * (len(self.logins) >= LOGINS_MAX)
         if isinstance(order, Grant):
             if name in self.granted or name in (FIRST_TOKEN, "agent"):
                 return f"the name {name!r} is taken"
             is_full = len(self.granted) >= TOKENS_MAX
             return f"there are already {TOKENS_MAX} tokens, which is the limit" if is_full else ""
         if not is_first and name not in self.granted:
-            return f"no token is named {name!r}"
+            has_logins = any(login.name == name for login in self.logins.values())
+            return "" if has_logins else f"no token is named {name!r}"
         if is_first and self.is_first_revoked:
             return f"no token is named {name!r} any more: `token list` shows those that took its place"
         has_other_admin = any(
@@ -216,6 +238,7 @@ def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
         return tokens
     if isinstance(change, _NewGeneration):
         tokens.granted.clear()
+        tokens.logins.clear()
         tokens.is_first_revoked = True
     else:
         tokens.obey(change, entry.time)

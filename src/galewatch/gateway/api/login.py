@@ -1,0 +1,96 @@
+"""Single sign-on: gives a person an ordinary token for an ID token. These routes need no token themselves."""
+
+import secrets
+
+import msgspec
+from aiohttp import web
+
+from galewatch.cluster.config import token_digest
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gateway.api.controls import settings_at_head
+from galewatch.gateway.api.orders import report
+from galewatch.gateway.api.tokens import Token, append_change, check_members_keep_rights
+from galewatch.gateway.backend import sign_on
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.issuer import Issuer
+from galewatch.gateway.backend.sign_on import NotSignedIn, SignOn
+from galewatch.gateway.http.http import BACKEND, json_response, read_json
+from galewatch.log.ledger.basis import Outdated
+from galewatch.log.ledger.tokens import Grant
+
+ISSUER = web.AppKey("issuer", Issuer)
+LOGIN_S = 12 * 3600.0
+TRIES = 20
+"""At logging a grant, since each other person's login makes this gateway's copy of the tokens out of date."""
+_NOT_SET = f"this cluster has no single sign-on, since its setting `{sign_on.SETTING}` is not set"
+
+routes = web.RouteTableDef()
+
+
+class HowToLogIn(msgspec.Struct):
+    client_id: str
+    scope: str
+    authorization_endpoint: str | None
+    device_authorization_endpoint: str | None
+    token_endpoint: str | None
+
+
+class Login(msgspec.Struct, forbid_unknown_fields=True):
+    """It has an ID token, or else the three fields of a code flow with PKCE."""
+
+    id_token: str = ""
+    code: str = ""
+    code_verifier: str = ""
+    redirect_uri: str = ""
+
+
+async def _setting(backend: Backend) -> SignOn | None:
+    text = (await settings_at_head(backend)).controls.setting(sign_on.SETTING)
+    return msgspec.json.decode(text, type=SignOn) if text else None
+
+
+@routes.get("/v1/login")
+async def get_login(request: web.Request) -> web.Response:
+    if (setting := await _setting(request.app[BACKEND])) is None:
+        raise web.HTTPNotFound(text=_NOT_SET)
+    found = await request.app[ISSUER].endpoints(setting)
+    endpoints = found.authorization_endpoint, found.device_authorization_endpoint, found.token_endpoint
+    return json_response(HowToLogIn(setting.client_id, " ".join(setting.scopes), *endpoints))
+
+
+@routes.post("/v1/login")
+async def post_login(request: web.Request) -> web.Response:
+    given, backend, issuer = await read_json(request, Login), request.app[BACKEND], request.app[ISSUER]
+    if (setting := await _setting(backend)) is None:
+        raise web.HTTPUnauthorized(text=_NOT_SET)
+    try:
+        id_token = given.id_token
+        if given.code and not id_token:
+            id_token = await issuer.exchange(setting, given.code, given.code_verifier, given.redirect_uri)
+        claims = await issuer.verified_claims(setting, id_token)
+        email = sign_on.email_in(claims)
+    except NotSignedIn as error:
+        raise web.HTTPUnauthorized(text=str(error)) from None
+    if not (rights := sign_on.rights_in(claims, setting)):
+        raise web.HTTPForbidden(text=f"{email} is in no group that the setting `{sign_on.SETTING}` lists")
+    digest = token_digest(token := secrets.token_urlsafe(32))
+    grant = Grant.of(
+        email, digest, rights, expires_s=LOGIN_S, is_login=True, author=email, key=secrets.token_hex(16)
+    )
+    await _grant(backend, grant)
+    return json_response(Token.of(backend.tokens.table.logins.get(digest, grant), token))
+
+
+async def _grant(backend: Backend, grant: Grant) -> None:
+    await check_members_keep_rights(backend)
+    for _ in range(TRIES):
+        await backend.tokens.reach(await backend.log.barrier())
+        if refusal := backend.tokens.table.receipt_for(grant):
+            raise InvalidInput(refusal)
+        if refusal is not None:
+            return report(grant)
+        try:
+            await append_change(backend, grant, backend.tokens.basis)
+        except Outdated:
+            continue
+    raise Unavailable("the tokens kept changing: try again")
