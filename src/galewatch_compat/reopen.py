@@ -42,7 +42,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
 from galewatch.policy.slices.slice import Slice
-from galewatch.policy.slots import NO_CHOICES
+from galewatch.policy.slots import Numbering
 from galewatch.policy.world import Need, World, split_key
 from galewatch_compat import steps as upgrades
 from galewatch_compat.from_0_5.recall import Recollection
@@ -196,7 +196,7 @@ class Reopening:
         self.history.record_catalogs(self._editor.take_dealt().closed_catalogs)
 
     def _effect_at(self, position: int) -> Effect | None:
-        plain = Effect(numbering=NO_CHOICES) if position in self._accepted else None
+        plain = Effect() if position in self._accepted else None
         return self._noted.effects.get(position, plain)
 
     def _keep_any_refusal(self, entry: Entry) -> None:
@@ -209,11 +209,14 @@ class Reopening:
         if isinstance(record, records.Configure) and record.policy:
             self._editor.follow_policy(record.policy, effect.freed_signals)
         if isinstance(record, records.Configure | records.Change) and record.patch:
-            touched = self._editor.follow_patch(records.unpack_patch(record.patch), effect.numbering)
-            if isinstance(record, records.Change) and position in self._accepted:
+            patch, numbering = records.unpack_patch(record.patch), effect.numbering
+            if isinstance(record, records.Change) and (slots := self._accepted.get(position)) is not None:
                 self._receipts.accept(record, position)
-                if [slot for _, slot, _ in touched.named] != self._accepted[position]:
-                    raise Malformed(f"the patch at {position} took other slots than its marks say")
+                topology = self._world.topology
+                numbering = numbering or Numbering(
+                    named=tuple(topology.slots.namings_for(patch, topology.targets, slots))
+                )
+            self._editor.follow_patch(patch, numbering)
         if isinstance(record, records.Configure):
             self._editor.end_configuring(record)
 

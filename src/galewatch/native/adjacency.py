@@ -46,8 +46,12 @@ class Adjacency:
         _fill(self.address, address(items, np.int64, 0), address(keys, np.int64, len(items)), len(items))
 
     def of(self, key: int) -> Integers:
+        return self.view_of(key).astype(np.int64)
+
+    def view_of(self, key: int) -> NDArray[np.int32]:
+        """It is right only until the next change."""
         start = self._start_of[key]
-        return self._items[start : start + self._count_of[key]].astype(np.int64)
+        return self._items[start : start + self._count_of[key]]
 
     def of_all(self, keys: Integers) -> Integers:
         """Returns the items of one key after another."""

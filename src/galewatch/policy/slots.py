@@ -124,6 +124,32 @@ class SlotAllocator:
         """These names will get these blank slots."""
         self.dictated = {(of, name): slot for of, slot, name in named}
 
+    def namings_for(
+        self, patch: Patch, live: Mapping[Target, Mapping[str, int]], slots: list[int]
+    ) -> list[Naming]:
+        """Says which names a patch gave these blank slots elsewhere. They are in the order in which it lists
+        its tenants, its hosts, each service with its instances, and its updates' instances."""
+        unused, named = iter(slots), dict[tuple[Subject, Name], int]()
+
+        def slot_of(of: Target, name: str) -> int:
+            slot = live[of].get(name, self._retired[of].get(name, named.get((of, name))))
+            return named.setdefault((of, name), next(unused)) if slot is None else slot
+
+        for tenant in patch.tenants:
+            slot_of("tenant", tenant.id)
+        for host in patch.hosts:
+            slot_of("host", host.id)
+        placed = [(service.id, _places(service)) for service in patch.services]
+        placed += [
+            (update.service, [(pod.host, pod.id) for pod in update.instances]) for update in patch.updates
+        ]
+        for service_name, places in placed:
+            service = slot_of("service", service_name)
+            for name in ((service, slot_of("host", host), id_) for host, id_ in places):
+                if self.instances.find(*name) is None:
+                    named["instance", name] = next(unused)
+        return [Naming(of, slot, name) for (of, name), slot in named.items()]
+
     def take(self, of: Target, name: str, named: list[Naming]) -> int:
         """Returns the retired slot that has this name, or else names a blank one and adds it to `named`."""
         if (slot := self._retired[of].pop(name, BLANK)) != BLANK:

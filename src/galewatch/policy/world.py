@@ -5,7 +5,7 @@ A patch changes a world in place. A new policy makes a new world, which takes ov
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cached_property
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -36,7 +36,7 @@ from galewatch.policy.patching.patcher import Patcher
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.snapshot import capture_topology
-from galewatch.policy.topology import TARGETS, ClosedEpoch, StoredTopology, Topology, Touched
+from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 from galewatch.policy.verbs import DRAIN, switch_of
 
 SERIES_MAX, SERIES_PER_SLOT_MAX = 30_000_000, 8
@@ -87,12 +87,6 @@ class Edit(NamedTuple):
     def patch(self) -> Patch | None:
         """It is decoded each time."""
         return decode_patch(self.encoded_patch) if self.encoded_patch else None
-
-
-class Memo(Protocol):
-    """Remembers what some names stand for. It must hear of every subject that joins or leaves."""
-
-    def follow(self, touched: Touched) -> None: ...
 
 
 class Needs:
@@ -171,7 +165,6 @@ class World(Needs):
         self.topology, self.catalog, self.groups = topology, topology.catalog, topology.groups
         self.version = version
         """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
-        self.memo: Memo | None = None
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
@@ -328,11 +321,9 @@ class World(Needs):
         self.follow_presence(touched)
 
     def follow_presence(self, touched: Touched) -> None:
-        if self.memo:
-            self.memo.follow(touched)
-        self.mark("instance", touched.left["instance"], touched.joined["instance"])
-        for of in TARGETS if touched.described else ():
-            self.mark(of, touched.left[of], touched.joined[of])
+        for of, left in touched.left.items():
+            if left or touched.joined[of]:
+                self.mark(of, left, touched.joined[of])
 
     def mark(self, of: Subject, left: list[int], joined: list[int]) -> None:
         """Says which of these subjects' series are present."""

@@ -1,5 +1,7 @@
 """A later release rebuilds what was confirmed from a seal and the marks, whatever its own rules would do."""
 
+import random
+
 import msgspec
 import pytest
 
@@ -16,6 +18,7 @@ from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import World
 from galewatch_compat.reopen import MarkedRows, Reopening
 from galewatch_lab.simulation import later_release
+from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.gate.orders.test_named_actuators import naming
 
 
@@ -59,7 +62,10 @@ def test_rows_that_do_not_match_their_digest_are_never_used(rig):
         marked.between("", digest)
 
 
-def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, monkeypatch):
+@pytest.mark.parametrize("has_room", [False, True])
+def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, monkeypatch, has_room):
+    if has_room:
+        rig.patch(hosts=[{"id": "grows", "rack": "x"}])
     rig.patch(hosts=[{"id": "one", "rack": "x"}, {"id": "other", "rack": "y"}])
     rig.fail("one")
     (mark, digest), marked, stack = mark_of(rig.entries), MarkedRows(), slots._stack
@@ -69,6 +75,21 @@ def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, mon
     reopening.refold(rig.entries, Attested())
     cases = reopening.finish().decider.state.cases
     assert [need.target for need, case in cases.items() if case.status.symptoms] == ["one"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_patches_receipts_and_slots_are_rebuilt_though_marks_carry_no_rows_of_them(rig, seed):
+    patches, draw = RandomPatches(seed), random.Random(seed)
+    for patch in patches.first(), *(patches.next() for _ in range(150)):
+        producer = draw.choice([None, "a", "b"])
+        seq = producer and rig.gate.dealer.state.last_numbers.get(producer, 0) + draw.choice([0, 1, 1, 1, 2])
+        rig.record(records.Change(records.pack_patch(patch), producer, seq or 0, key=draw.choice(["", "k"])))
+    gate, _ = reopened(rig.entries)
+    receipts = list(rig.gate.dealer.state.patch_receipts.items())
+    assert {bool(receipt.answer.error) for _, receipt in receipts} == {False, True}
+    assert list(gate.dealer.state.patch_receipts.items()) == receipts
+    assert list(gate.dealer.state.last_numbers.items()) == list(rig.gate.dealer.state.last_numbers.items())
+    assert gate.world.pack() == rig.gate.world.pack()
 
 
 def test_an_acknowledged_patch_and_stop_stand_though_the_new_rules_would_refuse_them(rig, monkeypatch):

@@ -195,13 +195,12 @@ def _outlined(topology: Topology, of: Target, name: str) -> TargetSummary:
     if of == "tenant":
         if name in topology.tenants_by_label:
             traits += ("by_label",)
-        services = (2 * topology.tenants_services.of(slot)).astype(np.intc).tobytes()
+        services = (2 * topology.tenants_services.view_of(slot)).tobytes()
         return TargetSummary(of, name, slot, owner, traits, 0, services)
     if name in topology.unready_hosts:
         traits += ("unready",)
-    return TargetSummary(
-        of, name, slot, owner, traits, 0, topology.placement.on_hosts(np.array([slot])), topology.racks[slot]
-    )
+    services = topology.placement.on_hosts(np.array([slot])) if topology.instances[of].counts[slot] else b""
+    return TargetSummary(of, name, slot, owner, traits, 0, services, topology.racks[slot])
 
 
 def _details(topology: Topology, of: Target, name: str) -> tuple[Target, int, bytes]:

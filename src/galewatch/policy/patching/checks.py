@@ -106,7 +106,9 @@ def _joining(
 def _users(topology: Topology, of: Target, name: str, replaced: set[int | None]) -> Iterable[str]:
     """The services of a tenant, or those with an instance on a host that is not among the `replaced`."""
     catalog, slot = topology.catalog, topology.targets[of].get(name)
-    if slot is None or of == "tenant":
-        return map(catalog.services.__getitem__, topology.services_of(of, name).tolist())
-    running = topology.instances["host"].of(slot).tolist()
+    if slot is None:
+        return ()
+    if of == "tenant":
+        return map(catalog.services.__getitem__, topology.tenants_services.list_of(slot))
+    running = topology.instances["host"].list_of(slot)
     return (catalog.services[catalog.instance_services[one]] for one in running if one not in replaced)

@@ -267,13 +267,14 @@ class Cutter:
             self._follow_shared(touched)
 
     def _follow_shared(self, touched: Touched) -> None:
-        catalog, readers = self.world.catalog, self._readers
-        for target in SHARED:
-            names, live = catalog.names(target), self.world.targets[target]
-            given = (live[name] for its, name in touched.given if its == target and name in live)
-            for slot in (*given, *touched.left[target]):
-                readers[target][slot] = self.reader_bits(target, names[slot])
-                self._note_rerouted(target, [slot])
+        for of, name in touched.given:
+            if (slot := self.world.targets[of].get(name)) is not None:
+                self._readers[of][slot] = self.reader_bits(of, name)
+                self._note_rerouted(of, [slot])
+        for of in SHARED:
+            for slot in touched.left[of]:
+                self._readers[of][slot] = self.reader_bits(of, self.world.catalog.names(of)[slot])
+                self._note_rerouted(of, [slot])
 
     def _cut_services(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, slots = self.world.catalog, self.world.targets["service"]

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.deal import SeriesRenumbering, SlotRange
 from galewatch.policy.catalog import BLANK, Numbers, SeriesBlock, lengthened
-from galewatch.policy.inventory import decode_patch
+from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.epochs import drop_groups
 from galewatch.policy.patching.instances import (
     follow_placed,
@@ -32,6 +32,7 @@ SlotMaps = dict[Subject, NDArray[np.int32]]
 """For services and instances: by one side's slot, the other side's, or `BLANK`."""
 TakeIfCalm = Callable[[int, list[int], list[int]], bool]
 """Takes a service and the instances that left and joined, in own slots. It may decline them."""
+_NO_PATCH = Patch()
 
 
 class Slice:
@@ -151,14 +152,18 @@ class Slice:
         world, topology, touched = self.world, self.world.topology, Touched(is_first=cut.is_first)
         if topology.former.epochs:
             topology.former.expire(time)
-        upheaval, has_room = cut.upheaval, topology.slots.has_blank(len(cut.services), len(cut.instances))
-        if upheaval or self._dropped or cut.placed or not has_room:
+        upheaval, services, instances = cut.upheaval, len(cut.services), len(cut.instances)
+        for placed in cut.placed.values():
+            services, instances = services + 1, instances + len(placed.joined) + len(placed.retired)
+        is_reshaped = self._dropped or (upheaval and (upheaval.freed or upheaval.sizes))
+        if is_reshaped or ((services or instances) and not topology.slots.has_blank(services, instances)):
             freed, added = self._free(upheaval), self._grow(cut)
             touched.grew, touched.numbering = bool(added), Numbering(freed, added)
-        if upheaval:
+        if upheaval and (upheaval.named or upheaval.dropped_groups):
             drop_groups(topology, upheaval.dropped_groups, touched)
             topology.slots.dictate(upheaval.named)
-        world.apply_in_room(cut.patch, touched, upheaval.new_groups if upheaval else ())
+        if upheaval or cut.patch != _NO_PATCH:  # A retired service comes to every worker with no patch.
+            world.apply_in_room(cut.patch, touched, upheaval.new_groups if upheaval else ())
         joined = self._place(cut.placed, touched) if cut.placed else touched.joined
         if cut.services:
             self._pair("service", joined["service"], cut.services)
