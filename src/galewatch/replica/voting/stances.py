@@ -197,10 +197,11 @@ class Stances:
         """A need that nobody has had a thought about waits until its evidence moves, or the gate asks."""
         world = self._world
         for of, target in touched.targets:
-            if target not in world.targets[of]:
-                self._gate_updates.take_standing(target_key(of, target))
-                self._follow_excuse(target_key(of, target), None)
-            elif self._gate_updates.has_target(target_key(of, target)):
+            key = target_key(of, target)
+            if (of, target) in touched.described and target not in world.targets[of]:
+                self._gate_updates.take_standing(key)
+                self._follow_excuse(key, None)
+            elif self._gate_updates.has_target(key):
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in filter(self._has_in_mind, world.needs_on_all(touched.targets)):
             self.beliefs.stirred.add(need)
@@ -361,11 +362,11 @@ class Stances:
             return False
         return backlog.follows_a_deploy(need, self.beliefs.observations)
 
-    def _seats(self, need: Need) -> list[Seat]:
+    def _seats(self, need: Need, deciders: list[str]) -> list[Seat]:
         beliefs = self.beliefs
         if beliefs.unseen.bears_on(need, beliefs.world):
             return []
-        owner, *seconds = beliefs.world.deciders(need)
+        owner, *seconds = deciders
         seats = [Seat(need)] if owner in beliefs.groups else []
         if seconds and seconds[0] in beliefs.groups:
             seats.append(Seat(need, seconds[0]))
@@ -425,7 +426,7 @@ class Stances:
             plan = vouched(plan, self._gate_updates.question(need).rollback, found.notices)
         if plan is None or plan.look_alike:
             return None
-        if not (seats := self._seats(need)):
+        if not (seats := self._seats(need, deciders := self._world.deciders(need))):
             return None
         if premises.explaining_fact(need, observations, is_open)[0] is not None:
             return None
@@ -448,7 +449,7 @@ class Stances:
         holds = symptoms is not None
         shortfall = None if holds else self.beliefs.foresight.shortfall(found)
         prospect = NeedProspect(
-            seats, self._world.owner(need), plan, max(began, plan.deploy), due_s, holds, shortfall, time
+            seats, deciders[0], plan, max(began, plan.deploy), due_s, holds, shortfall, time
         )
         if action.undoes is None and not has_items:  # The fold does not announce all that bears on those.
             self._prospects.keep(need, prospect)
