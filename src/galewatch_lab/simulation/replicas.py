@@ -47,7 +47,7 @@ class ReplicaAudit:
                     (worker, need, _claims(stances.beliefs, need))
                     for kind, action in world.policy.actions.items()
                     for target in sorted(world.targets[action.target])
-                    if not action.undoes and stances._seats(need := Need(kind, target))
+                    if not action.undoes and stances._seats(need := Need(kind, target), world.deciders(need))
                 ]
             return report(stances, worker, session, seq)
 
