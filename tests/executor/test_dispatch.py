@@ -4,6 +4,7 @@ from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
 from galewatch.gate import records
 from galewatch.gate.view.dispatch import Dispatcher
+from galewatch.gate.view.overview import overview
 from galewatch.gate.work import PagesWanted, WorkWanted
 from tests.gate.rig import ACTUATOR, WORKERS, Rig
 
@@ -82,3 +83,35 @@ def test_executors_hear_of_the_incidents_of_a_removed_machine_that_held_no_group
     rig.record(records.Enlist(without=["w0"]))
     assert rig.dispatcher.work(WorkWanted("n2", first.index, [])).paged_index > first.paged_index
     assert rig.dispatcher.pages(PagesWanted("n2", 0)).troubles == [incident]
+
+
+def test_a_machine_is_told_only_of_the_actions_in_force_that_it_tends():
+    rig = with_a_worker_in_each_zone()
+    rig.record(records.Enlist([Machine("w5", "localhost", 1, 0, False)]))
+    for _ in range(30):
+        for name in (f"w{number}" for number in range(6)):
+            rig.record(records.Join(name, "s"))
+            rig.report(name)
+        rig.wait(1)
+    for host in (hosts := ["h0", "h1"]):
+        rig.request("drain_host", host)
+        rig.claim(act := rig.last_act())
+        rig.result(act, "done")
+
+    def tended(machine):
+        return sorted(force.target for force in rig.dispatcher.in_force(machine).in_force)
+
+    assert tended("w0") and tended("w5") and sorted(tended("w0") + tended("w5")) == hosts
+    assert tended("w1") == tended("n2") == hosts  # One is alone in its zone, and the other in reserve.
+
+
+def test_the_overview_counts_all_unfinished_actions_and_lists_the_most_urgent():
+    rig = Rig()
+    rig.wait(2)
+    for host in "h1", "h2":
+        rig.request("drain_host", host)
+    rig.claim(act := rig.last_act())
+    rig.result(act, "unknown")
+    seen = overview(rig.gate.view, 1)
+    assert [act.target for act in seen.unfinished] == ["h2"]
+    assert (seen.unfinished_by_state, seen.awaiting_approval) == ({"pending": 1, "unknown": 1}, 0)

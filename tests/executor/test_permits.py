@@ -16,7 +16,7 @@ from galewatch.executor import view as viewing
 from galewatch.executor.tending import ActionReconciler
 from galewatch.executor.view import ExecutorView
 from galewatch.gate import api, records, work
-from galewatch.gate.view.overview import real_actions
+from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.orders import pack_record
@@ -238,7 +238,7 @@ async def tend_once(machine):
 class Tended:
     """A drain that is in force at a real gate, and an actuator that wants to write for it."""
 
-    index = 0
+    index, machine = 0, "n1"
 
     def __init__(self):
         self.rig, self.looked, self.wrote = Rig(), [], []
@@ -254,8 +254,8 @@ class Tended:
 
     async def ask(self, method, asked):
         gate = self.rig.gate
-        if method is api.REAL_ACTIONS:
-            return real_actions(gate.view)
+        if method is work.IN_FORCE:
+            return Dispatcher(gate.view).in_force(asked.machine)
         if method is api.EXPLAIN:
             return [api.Explanation(portray(gate.shards[0].observations, "host", asked.target), {})]
         settings = {"actuator": records.Setting("actuator", self.actuators["actuator"])}

@@ -16,7 +16,7 @@ from galewatch.errors import Unavailable
 from galewatch.executor.settings import ExecutorSettings
 from galewatch.executor.targets import OpenActuators
 from galewatch.executor.view import ExecutorView
-from galewatch.gate import api
+from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
 from galewatch.gate.state.coverage import Coverage
@@ -59,16 +59,14 @@ class ActionReconciler:
         """Lists this machine's actions by their Kubernetes actuators. A webhook has no way to tend any."""
         if not any(actuator.startswith(kubernetes.PREFIX) for actuator in self._settings.actuators.values()):
             return {}
-        actions = await self._gates.ask(api.REAL_ACTIONS, (await self._log.barrier()).index)
-        # A pending action has not touched its target, and may wait long for approval.
-        busy = {act.target for act in actions.unfinished if act.state != "pending"}
+        wanted = work.InForceWanted(self._view.machine, (await self._log.barrier()).index)
+        share = await self._gates.ask(work.IN_FORCE, wanted)
         rolling_back: dict[str, set[str]] = {}
-        for act in actions.unfinished:
-            if act.state == "claimed" and act.reverts is not None:
-                rolling_back.setdefault(site_of(act.target, self._settings.sites), set()).add(act.target)
+        for target in share.rolling_back:
+            rolling_back.setdefault(site_of(target, self._settings.sites), set()).add(target)
         found: dict[str, list[ActionInForce]] = {}
-        for force in actions.in_force:
-            if force.is_bypassed or force.target in busy or not is_ours(force.action):
+        for force in share.in_force:
+            if not is_ours(force.action):
                 continue
             site = site_of(force.target, self._settings.sites)
             actuator = self._settings.actuator_for(force.kind, force.target)

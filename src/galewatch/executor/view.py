@@ -30,7 +30,7 @@ CHECK_TRIES = 3
 
 class ExecutorView:
     def __init__(self, machine: str, log: LogClient, gates: GateClient) -> None:
-        self._machine, self._log, self._gates = machine, log, gates
+        self.machine, self._log, self._gates = machine, log, gates
         self.index = 0
         """How far the gate had applied the log when it last told us of our actions."""
         self.gap_s = STEP_GAP_S
@@ -90,7 +90,7 @@ class ExecutorView:
         index = (await self._barrier()).stop_index
         if await self._advanced.wait(lambda: self.index >= index, STALL_S):
             return None
-        wanted = work.WorkWanted(self._machine, index, [], index)
+        wanted = work.WorkWanted(self.machine, index, [], index)
         calls = (link.call(work.WORK, wanted, STALL_S) for link in self._gates.beside_gates(Port.GATE))
         if any(
             isinstance(told, work.ExecutorWork)
@@ -128,7 +128,7 @@ class ExecutorView:
     async def _next_work(self, held: list[str]) -> work.ExecutorWork | None:
         """None if the poll, which waits for news, was given up because a check needs an answer sooner."""
         through = self._needed if self._needed > self.index else 0
-        ask = self._gates.ask(work.WORK, work.WorkWanted(self._machine, self.index, held, through))
+        ask = self._gates.ask(work.WORK, work.WorkWanted(self.machine, self.index, held, through))
         if through:
             return await ask
         poll = asyncio.create_task(ask)

@@ -444,17 +444,10 @@ class EffectCounts(msgspec.Struct, frozen=True):
     departed: int
 
 
-class RealActions(msgspec.Struct, frozen=True):
-    """The actions that are unfinished, and those that are in force and are no shadows, in no order."""
-
-    unfinished: list[ActionRecord]
-    in_force: list[InForce]
-
-
 class OverviewWanted(msgspec.Struct, frozen=True):
     index: int
     limit: int = 0
-    """For the overview's `in_force`, `departed` and `incidents`."""
+    """For the overview's `unfinished`, `in_force`, `departed` and `incidents`."""
 
 
 class TargetsLookup(msgspec.Struct, frozen=True):
@@ -468,6 +461,9 @@ class Overview(msgspec.Struct, frozen=True):
     blocked: int
     silent_series: int
     unfinished: list[ActionRecord]
+    """Those of unknown outcome come first, and then those that await approval. Otherwise the oldest does."""
+    unfinished_by_state: dict[str, int]
+    awaiting_approval: int
     in_force: list[InForce]
     """Those left half done come first and shadows last. Otherwise the newest comes first."""
     departed: list[Departed]
@@ -518,7 +514,6 @@ NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
 OVERVIEW: Method[OverviewWanted, Overview] = Method("overview", OverviewWanted, Overview)
-REAL_ACTIONS: Method[int, RealActions] = Method("real_actions", int, RealActions)
 ACTED_ON: Method[TargetsLookup, list[str]] = Method("acted_on", TargetsLookup, list[str])
 """The keys of those targets on which a real action is unfinished or in force."""
 WORLD: Method[int, bytes] = Method("world", int, bytes)

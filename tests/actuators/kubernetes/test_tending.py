@@ -9,7 +9,8 @@ import pytest
 
 from galewatch.actuators.base import Outcome
 from galewatch.gate import records
-from galewatch.gate.view.overview import overview, real_actions
+from galewatch.gate.view.dispatch import Dispatcher
+from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Head
 from galewatch.policy.source_labels import CLUSTER
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
@@ -50,7 +51,8 @@ def news_of_a_reopened_node(plane, actuator, is_marked, cluster=None):
         actuators={"actuator": actuator},
         sites={},
         barrier=lambda: answer(Head(0, 0)),
-        ask=lambda *_: answer(real_actions(rig.gate.view)),
+        machine="n1",
+        ask=lambda _, wanted: answer(Dispatcher(rig.gate.view).in_force(wanted.machine)),
         append=lambda record: answer(logged.append(record.note)),
         tend=lambda _, *arguments: ask(plane, "tend", *arguments),
     )

@@ -13,6 +13,7 @@ import heapq
 from collections import deque
 from collections.abc import Collection, Iterable
 from itertools import compress, islice, takewhile
+from operator import attrgetter
 from typing import NamedTuple
 
 import xxhash
@@ -22,7 +23,14 @@ from galewatch.gate.output import Output
 from galewatch.gate.records import role_of
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.view.view import GateView
-from galewatch.gate.work import ExecutorPages, ExecutorWork, PagesWanted, ReceiverEdit, WorkWanted
+from galewatch.gate.work import (
+    ExecutorPages,
+    ExecutorWork,
+    InForceShare,
+    PagesWanted,
+    ReceiverEdit,
+    WorkWanted,
+)
 
 NOTICES_LISTED_MAX = 1000
 ACT_CHANGES_KEPT, ACT_CHANGES_KEPT_S = 20_000, 60.0
@@ -31,6 +39,7 @@ ALL_CHANGES_KEPT_S = 3.0
 """However many there are. In a large storm, an executor would otherwise always be too far behind."""
 RESERVE_AFTER_S = 5.0
 """Every zone's worker has had its turn by then."""
+_ACTION = attrgetter("action")
 
 
 class _Changes(NamedTuple):
@@ -133,6 +142,21 @@ class Dispatcher:
             named_actuators=dict(view.memory.controls.named_actuators),
             time=view.clock.time,
             sites=dict(view.memory.controls.sites) if whole or after < self._sites_index else None,
+        )
+
+    def in_force(self, machine: str) -> InForceShare:
+        """A reserve has a share in every action, since the workers may be unable to use the actuator."""
+        view, groups = self._view, self._groups_of(machine)
+        view.effects.refresh()
+        own = view.effects.real_in_force()
+        if not self._is_reserve(machine):
+            own = list(compress(own, map(groups.__contains__, self._groups_for(map(_ACTION, own)))))
+        # A pending action has not touched its target, and may wait long for approval.
+        started = [act for act in view.live.values() if act.state != "pending"]
+        busy = {act.target for act in started}
+        return InForceShare(
+            [force for force in own if not force.is_bypassed and force.target not in busy],
+            [act.target for act in started if act.state == "claimed" and act.reverts is not None],
         )
 
     def pages(self, wanted: PagesWanted) -> ExecutorPages:

@@ -1,9 +1,12 @@
 """The gate's state, arranged for a person."""
 
+import heapq
 import sys
-from operator import attrgetter
+from collections import Counter
+from operator import attrgetter, countOf
 
-from galewatch.gate.api import EffectCounts, Overview, RealActions, WorkerView
+from galewatch.gate.api import EffectCounts, Overview, WorkerView
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.incident_views import IncidentsWanted
 from galewatch.gate.state.roster import RosterWorker
@@ -17,16 +20,22 @@ def _crew_view(crew: list[RosterWorker], clock: Clock) -> WorkerView:
     return WorkerView(machine.name, machine.zone, groups, is_voting, min(worker.prefix for worker in busy))
 
 
+def _urgency(act: ActionRecord) -> tuple[bool, bool, int]:
+    return act.state != "unknown", act.approve_by is None, act.number
+
+
 def overview(view: GateView, limit: int = sys.maxsize) -> Overview:
-    """`limit` is for the lists of the actions in force and of those whose targets have left."""
-    effects = view.effects
+    """`limit` is for the lists of actions, which a storm makes long."""
+    effects, live = view.effects, view.live.values()
     effects.refresh()
     return Overview(
         workers=[_crew_view(view.roster.crew(machine.name), view.clock) for machine in view.roster.machines],
         open_slots=view.counts.open_slots,
         blocked=view.counts.blocked,
         silent_series=view.counts.silent_series,
-        unfinished=sorted(view.live.values(), key=attrgetter("number")),
+        unfinished=heapq.nsmallest(limit, live, key=_urgency),
+        unfinished_by_state=Counter(map(attrgetter("state"), live)),
+        awaiting_approval=len(live) - countOf(map(attrgetter("approve_by"), live), None),
         in_force=effects.first_in_force(limit),
         departed=effects.first_departed(limit),
         effects=EffectCounts(+effects.by_kind, effects.shadows, effects.half_done, effects.departures),
@@ -35,8 +44,3 @@ def overview(view: GateView, limit: int = sys.maxsize) -> Overview:
         incidents=view.incidents.show(IncidentsWanted(0, limit), view.memory.controls, view.clock.position),
         incident_totals=view.incidents.totals(),
     )
-
-
-def real_actions(view: GateView) -> RealActions:
-    view.effects.refresh()
-    return RealActions(list(view.live.values()), view.effects.real_in_force())

@@ -230,8 +230,7 @@ def _of_cluster(seen: api.Overview, settings: api.ClusterSettings) -> Iterator[M
         sum(not p.is_taken_by_all for p in seen.pages),
     )
     unfinished = dict.fromkeys(("pending", "claimed", "unknown"), 0.0)
-    for act in seen.unfinished:
-        unfinished[act.state] += 1
+    unfinished.update(seen.unfinished_by_state)
     yield _labelled("unfinished_actions", "Actions that have not ended.", "state", unfinished)
     in_force = {kind: 0.0 for kind in settings.policy.actions if settings.policy.undo_of(kind)}
     in_force.update(seen.effects.in_force)

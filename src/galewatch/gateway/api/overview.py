@@ -45,9 +45,9 @@ class Counts(msgspec.Struct):
     @classmethod
     def of(cls, seen: api.Overview) -> "Counts":
         return cls(
-            awaiting_approval=sum(act.approve_by is not None for act in seen.unfinished),
-            unknown=sum(act.state == "unknown" for act in seen.unfinished),
-            unfinished=len(seen.unfinished),
+            awaiting_approval=seen.awaiting_approval,
+            unknown=seen.unfinished_by_state.get("unknown", 0),
+            unfinished=sum(seen.unfinished_by_state.values()),
             in_force=sum(seen.effects.in_force.values()),
             shadows=seen.effects.shadows,
             half_done=seen.effects.half_done,
@@ -121,7 +121,6 @@ async def get_overview(request: web.Request) -> web.Response:
     silent = (machine.name for machine in backend.settings.machines if machine.name not in gateways)
     outages = dict.fromkeys(silent, "No answer from its gateway.") | outages
     seen = await backend.gates.ask_any(api.OVERVIEW, api.OverviewWanted(index, limit))
-    unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
     return json_response(
         OverviewView(
@@ -131,7 +130,7 @@ async def get_overview(request: web.Request) -> web.Response:
             controls=ControlsView.of(backend.settings),
             machines=[_machine(one, outages.get(one.name), warnings.get(one.name)) for one in seen.workers],
             counts=Counts.of(seen),
-            unfinished=msgspec.convert(unfinished[:limit], list[ActionState], from_attributes=True),
+            unfinished=msgspec.convert(seen.unfinished, list[ActionState], from_attributes=True),
             in_force=seen.in_force,
             departed=seen.departed,
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
