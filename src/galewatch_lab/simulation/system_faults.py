@@ -48,7 +48,7 @@ class SystemFaults:
         self.retracts_premises = self._timeline.chance(0.25)
         """Otherwise only evidence that no action reads is retracted."""
         self.calls_begun = 0
-        """By executors, of which one may then be paused for long before its call goes out."""
+        """Those that have passed their executor's last check. A pause may hold one up for long after that."""
         self._callers: list[Process] = []
         """The executors that are in a call."""
         self._change: asyncio.Task[object] | None = None
@@ -156,6 +156,7 @@ class SystemFaults:
         async def ambushed(webhook: Webhook, attempt: Attempt, permit: Permit) -> ActuatorReply:
             async def permitted_and_ambushed() -> None:
                 await permit()
+                self.calls_begun += 1
                 await self._ambush("before")  # After the last check, where it does the most harm.
 
             process = current()
@@ -165,7 +166,6 @@ class SystemFaults:
             if is_named != (webhook._url().query.get("for") == NAMED):
                 self._timeline.after(0, _fail, f"{attempt.kind} went to another kind's actuator")
             self._timeline.marks["executor: called a named actuator"] += is_named
-            self.calls_begun += 1
             self._callers.append(process)
             try:
                 reply = await execute(webhook, attempt, permitted_and_ambushed)
