@@ -518,3 +518,14 @@ def test_a_reserve_times_each_output_from_its_own_fold():
         log.say(*pair)
         folds[2].note(log.entries[-2:])
         assert folds[2].confirmer.oldest_want(40) == expected
+
+
+def test_a_large_fleet_is_sealed_half_as_often_and_still_waits_out_a_storm():
+    def sealed(series, surges=()):
+        cadence = Cadence(0)
+        events = [series * (10 if number in surges else 2) for number in range(19)]
+        return [n for n in range(1, 19) if cadence.is_due(NewPeriod(n, events[n], events[n]), series)]
+
+    assert sealed(3_000_000) == [3, 6, 9, 12, 15, 18]
+    assert sealed(30_000_000) == [6, 12, 18]
+    assert sealed(30_000_000, surges=range(5, 12)) == [9, 15]

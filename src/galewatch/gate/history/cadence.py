@@ -12,6 +12,8 @@ from galewatch.log.entries import Entry
 SEAL_EVERY_S = 10.0
 """A period, in the log's steady time. All members must agree on this and on the rest."""
 PERIODS_APART, PERIODS_APART_IN_A_SURGE = 3, 6
+LARGE_FLEET_SERIES, MORE_PERIODS_FOR_A_LARGE_FLEET = 6_000_000, 3
+"""Seals are most of what its calm shards cost. See `journal/seals-of-a-large-fleet.md`."""
 WORK_TO_SEAL_MIN, WORK_TO_SEAL_PER_SERIES = 7_000_000, 40
 """A seal comes early if replaying since the last would be this much work, in plain events."""
 BUSY_EVENTS_MIN, BUSY_EVENTS_PER_SERIES = 500_000, 3
@@ -55,13 +57,14 @@ class Cadence:
         """Ask once for each period."""
         self._unsealed.append(period)
         age = period.number - self._sealed_period
+        more_periods = MORE_PERIODS_FOR_A_LARGE_FLEET * (fleet_series > LARGE_FLEET_SERIES)
         is_busy = period.events > max(BUSY_EVENTS_MIN, BUSY_EVENTS_PER_SERIES * fleet_series)
-        if age < PERIODS_APART:
+        if age < PERIODS_APART + more_periods:
             work = sum(one.work for one in self._unsealed)
             due = not is_busy and work >= max(WORK_TO_SEAL_MIN, WORK_TO_SEAL_PER_SERIES * fleet_series)
         else:
             is_surge = is_busy and period.events > SURGE_FACTOR * min(one.events for one in self._unsealed)
-            due = not is_surge or age >= PERIODS_APART_IN_A_SURGE
+            due = not is_surge or age >= PERIODS_APART_IN_A_SURGE + more_periods
         if due:
             self._sealed_period, self._unsealed = period.number, []
         return due
