@@ -254,7 +254,7 @@ class Tended:
 
     async def ask(self, method, asked):
         gate = self.rig.gate
-        if method is work.IN_FORCE:
+        if method is api.IN_FORCE:
             return Dispatcher(gate.view).in_force(asked.machine)
         if method is api.EXPLAIN:
             return [api.Explanation(portray(gate.shards[0].observations, "host", asked.target), {})]

@@ -16,7 +16,7 @@ from galewatch.errors import Unavailable
 from galewatch.executor.settings import ExecutorSettings
 from galewatch.executor.targets import OpenActuators
 from galewatch.executor.view import ExecutorView
-from galewatch.gate import api, work
+from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
 from galewatch.gate.state.coverage import Coverage
@@ -59,8 +59,8 @@ class ActionReconciler:
         """Lists this machine's actions by their Kubernetes actuators. A webhook has no way to tend any."""
         if not any(actuator.startswith(kubernetes.PREFIX) for actuator in self._settings.actuators.values()):
             return {}
-        wanted = work.InForceWanted(self._view.machine, (await self._log.barrier()).index)
-        share = await self._gates.ask(work.IN_FORCE, wanted)
+        wanted = api.InForceWanted(self._view.machine, (await self._log.barrier()).index)
+        share = await self._gates.ask(api.IN_FORCE, wanted)
         rolling_back: dict[str, set[str]] = {}
         for target in share.rolling_back:
             rolling_back.setdefault(site_of(target, self._settings.sites), set()).add(target)

@@ -444,6 +444,18 @@ class EffectCounts(msgspec.Struct, frozen=True):
     departed: int
 
 
+class InForceWanted(msgspec.Struct, frozen=True):
+    machine: str
+    index: int
+
+
+class InForceShare(msgspec.Struct, frozen=True):
+    in_force: list[InForce]
+    """The machine's share of the real actions that are in force on targets at which none is under way."""
+    rolling_back: list[str]
+    """The targets of all the rollbacks that have been claimed."""
+
+
 class OverviewWanted(msgspec.Struct, frozen=True):
     index: int
     limit: int = 0
@@ -513,6 +525,7 @@ NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
+IN_FORCE: Method[InForceWanted, InForceShare] = Method("in_force", InForceWanted, InForceShare)
 OVERVIEW: Method[OverviewWanted, Overview] = Method("overview", OverviewWanted, Overview)
 ACTED_ON: Method[TargetsLookup, list[str]] = Method("acted_on", TargetsLookup, list[str])
 """The keys of those targets on which a real action is unfinished or in force."""

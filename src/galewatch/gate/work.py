@@ -2,7 +2,6 @@
 
 import msgspec
 
-from galewatch.gate.api import InForce
 from galewatch.gate.records import SettingName, TroubleIncident, role_of
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.leftovers import Leftover
@@ -91,18 +90,3 @@ class ExecutorPages(msgspec.Struct, frozen=True):
 
 WORK: Method[WorkWanted, ExecutorWork] = Method("work", WorkWanted, ExecutorWork)
 PAGES: Method[PagesWanted, ExecutorPages] = Method("pages", PagesWanted, ExecutorPages)
-
-
-class InForceWanted(msgspec.Struct, frozen=True):
-    machine: str
-    index: int
-
-
-class InForceShare(msgspec.Struct, frozen=True):
-    in_force: list[InForce]
-    """The machine's share of the real actions that are in force on targets at which none is under way."""
-    rolling_back: list[str]
-    """The targets of all the rollbacks that have been claimed."""
-
-
-IN_FORCE: Method[InForceWanted, InForceShare] = Method("in_force", InForceWanted, InForceShare)

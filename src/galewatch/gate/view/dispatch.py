@@ -19,6 +19,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
+from galewatch.gate.api import InForceShare
 from galewatch.gate.output import Output
 from galewatch.gate.records import role_of
 from galewatch.gate.state.actions import ActionRecord
@@ -26,7 +27,6 @@ from galewatch.gate.view.view import GateView
 from galewatch.gate.work import (
     ExecutorPages,
     ExecutorWork,
-    InForceShare,
     PagesWanted,
     ReceiverEdit,
     WorkWanted,
