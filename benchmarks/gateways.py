@@ -13,6 +13,7 @@ import contextlib
 import itertools
 import os
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -88,10 +89,10 @@ class Sender:
         async with self._session.request(
             method, self._url + path, data=body, headers=headers, params=query
         ) as response:
-            return response.status
+            return response.ok or re.sub(r"\d+", "N", await response.text())[:120]
 
     async def keep_pace(self, load, bodies, per_s, seconds):
-        """Returns the answers' statuses."""
+        """Counts the answers. One that failed counts under its message."""
         start, sending = time.monotonic() + self._rng.random() / 40, []
         for number in range(round(per_s * seconds)):
             await asyncio.sleep(start + number / per_s - time.monotonic())
@@ -119,7 +120,7 @@ async def race(load, gateways, senders, rest, seconds, runs):
         )
         spent = [cpu_s(gateway) - then for gateway, then in zip(gateways, before, strict=True)]
         figures = (f"{1000 * one / (per_s or 1) / seconds:6.2f} ({one / spent[0]:4.0%})" for one in spent)
-        failed = {status: count for status, count in sum(statuses, Counter()).items() if status >= 300}
+        failed = {answer: count for answer, count in sum(statuses, Counter()).items() if answer is not True}
         unit = "request" if per_s else "second "
         print(
             f"{load:12} ms a {unit}",

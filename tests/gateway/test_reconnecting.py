@@ -1,5 +1,9 @@
-"""A sender with no producer is asked to leave a slow machine's connection, and loses nothing by that."""
+"""A sender with no producer is asked to leave a slow machine's connection, and loses nothing by that.
 
+The same cluster also shows that a member's gateway reports the gates' progress.
+"""
+
+import asyncio
 import contextlib
 import http.client
 import json
@@ -8,8 +12,11 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.gateway.intake.crowding import SLOW_S, Crowding
-from tests.cluster import running_cluster
+from galewatch.gateway.intake.progress import FOLDED
+from galewatch.wire.rpc import Link
+from tests.cluster import running_cluster, samples
 from tests.programs import PATIENCE_S, eventually
 
 
@@ -46,3 +53,23 @@ def test_a_real_gateway_takes_slow_bodies_and_ends_their_connection(cluster, pat
     address = urlsplit(cluster.access["urls"][name]).netloc
     with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
         eventually(is_closed, "the connection's end")
+
+
+def test_a_members_gateway_tells_its_zone_how_far_three_zones_have_folded(cluster):
+    async def folded(log_index):
+        local_machine = LocalMachine.load(cluster.folder, "n2")
+        member = local_machine.cluster.machine("n1")
+        with contextlib.closing(Link(local_machine, member, Port.FIRST_GATEWAY)) as link:
+            return (await link.call(FOLDED, [(log_index, 0.0)], PATIENCE_S)).log_index >= log_index
+
+    def newest_index():
+        return max(cluster.status(name)["gate"]["index"] for name in ("n1", "n2"))
+
+    index = newest_index()
+    eventually(lambda: asyncio.run(folded(index)), "the entry's fold")
+    with cluster.paused("gate", "n3", "n4", "n5"):
+        index = newest_index() + 1
+        cluster.send(samples("hw_errors", 0, host="h1"), on="n1")
+        eventually(lambda: newest_index() >= index, "two gates to fold it")
+        assert not asyncio.run(folded(index))
+    eventually(lambda: asyncio.run(folded(index)), "the later entry's fold")

@@ -6,7 +6,6 @@ from collections import Counter
 
 import pytest
 
-from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.intake.progress import FoldWatcher
 from galewatch.wire.rpc import NotSent
@@ -31,11 +30,11 @@ class Zones(StuckGates):
             return api.GateStatus(open_slots=7)
         await asyncio.sleep(min(timeout_s, wait_s := index + self.delays_s[zone] - self.clock.now))
         if wait_s > timeout_s:
-            raise Unavailable("no answer")
+            raise NotSent("it has not greeted")
         return None
 
-    def probe(self, count):
-        """Returns each probe's delay, and the decisions owed."""
+    def probe(self, count, then=()):
+        """Returns each probe's delay, and the decisions owed. After the first, the delays are `then`."""
 
         async def scene():
             running, found = asyncio.create_task((watcher := FoldWatcher(self)).run()), []
@@ -45,6 +44,7 @@ class Zones(StuckGates):
                 while (progress := await watcher.ask([(index, self.clock.now - index)])).log_index < index:
                     pass
                 found.append((round(self.clock.now - index, 1), progress.decisions_owed))
+                self.delays_s = then or self.delays_s
             running.cancel()
             return found
 
@@ -69,3 +69,7 @@ def test_the_delay_is_that_of_a_majority(delays_s, expected):
 def test_two_zones_are_not_asked_while_the_others_are_quick():
     (zones := Zones([0.1] * 5)).probe(10)
     assert zones.calls == {0: 20, 1: 20, 2: 20}
+
+
+def test_zones_that_were_all_down_are_awaited_again_once_they_are_up():
+    assert Zones([DOWN] * 5).probe(4, then=[0.3] * 5)[-1] == (0.3, 0)

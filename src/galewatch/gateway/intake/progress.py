@@ -28,7 +28,8 @@ PATIENCE_S = api.WAIT_S + 0.5
 ALONE_S = 5.0
 """A gateway whose member does not answer asks the gates itself for this long."""
 RETRY_S = 0.1
-DOWN_RETRY_S = 1.0
+DOWN_S = 1.0
+"""A zone that was found down counts as down for this long, and is then asked again."""
 FORGET_AFTER_S = 2.0
 """After a restore the log's indexes start lower, so old answers must not stand for long."""
 
@@ -121,29 +122,36 @@ class FoldWatcher:
             await self._notifier.wait(next_wanted, 60)
             if not (index := next_wanted()):
                 continue
+            asked_at = time.monotonic()
             try:
                 await self._link(zone, Port.GATE).call(api.REACH, index, PATIENCE_S)
-                self._down.discard(zone)
-                with contextlib.suppress(NotSent):  # A zone with no feeder goes by its gate alone.
-                    await self._link(zone, Port.REPLICAS).call(ABSORBED, index, PATIENCE_S)
+                await self._await_workers(zone, index)
             except Unavailable as error:
-                if is_down := isinstance(error, NotSent) or api.NOT_FOLDING in str(error):
+                if _is_down(error, asked_at):
                     self._down.add(zone)
                     self._notifier.notify()
-                elif api.BEHIND in str(error):
-                    self._down.discard(zone)
-                await asyncio.sleep(DOWN_RETRY_S if is_down else RETRY_S)
+                await asyncio.sleep(DOWN_S if zone in self._down else RETRY_S)
+                self._down.discard(zone)
             else:
                 self._reached[zone], self._reached_at = index, time.monotonic()
                 ranks = {zone: (index, zone in self._quickest) for zone, index in self._reached.items()}
                 self._quickest = set(sorted(ranks, key=ranks.__getitem__)[-MAJORITY:])
                 self._notifier.notify()
 
+    async def _await_workers(self, zone: int, index: int) -> None:
+        """A zone whose feeder is down goes by its gate alone."""
+        asked_at = time.monotonic()
+        try:
+            await self._link(zone, Port.REPLICAS).call(ABSORBED, index, PATIENCE_S)
+        except Unavailable as error:
+            if not _is_down(error, asked_at):
+                raise
+
     def _next_wanted(self, zone: int) -> int:
         """Returns the last index of the first beat that is not yet folded, or 0 if the zone need not say."""
         if not self._questions or not (zone in self._quickest or self._slow_questions or self._down):
             return 0
-        passed = 0 if zone in self._down else max(self._reached[zone], self._folded)
+        passed = max(self._reached[zone], self._folded)
         probes = (probe for question in self._questions for probe in question.items())
         wanted = [(beat, -index) for beat, index in probes if index > passed]
         return -min(wanted)[1] if wanted else 0
@@ -153,3 +161,9 @@ class FoldWatcher:
             if link.machine.zone == zone:
                 return link
         raise NotSent(f"zone {zone} has no member")
+
+
+def _is_down(error: Unavailable, asked_at: float) -> bool:
+    """A process in one long pass does not even greet a new connection, so only a prompt failure counts."""
+    is_prompt = time.monotonic() - asked_at < api.WAIT_S
+    return (isinstance(error, NotSent) and is_prompt) or api.NOT_FOLDING in str(error)
