@@ -1,0 +1,59 @@
+# One admission controller
+
+## The problem
+
+A batch passed a window, a limit by lag, two tables of shares, a queue of statements and a check of new pods. A patch repeated half of that by hand.
+Each gateway also polled every gate and feeder, for three different purposes, at about 40 calls a second. Sixty gateways would have made each gate answer them all.
+And the limit came late: after a sudden overload of twelve times the capacity, no vote was fresh for 26 s. [Refusing by lag](refusing-by-lag.md) has that design.
+
+## The design
+
+| File in `gateway/intake/` | Job |
+|---|---|
+| `costs.py` | One cost for a batch or a patch: work in samples, bytes of details and of text, and a gate's time for statements |
+| `admission.py`, `shares.py`, `window.py` | The core, with no IO and no clock. It classifies a request once, and admits it, queues it fairly or refuses it |
+| `progress.py` | How far three zones have folded. Only each member's first gateway asks gates and feeders |
+
+Two things stayed outside, since they decide no admission. `crowding.py` sends a sender on from a slow machine, and `serial_senders.py` hurries a sender that waits for each answer.
+The leader's ration of statements stayed too. One body of them takes a gate seconds, so five gateways must not each let one in at once, and only the leader sees them all. Its payments for overruns went.
+
+The window has three states, because the same lag fits two stories. Gates that have paused gain nothing from refusals, and gates that lose ground while they work need them.
+So lateness alone only paces bulk senders to one and a half times the usual load. An overload begins once a late probe has been folded, and a second's usual load has been lost since.
+
+## On a virtual clock
+
+Real intakes ran against a model of the gates (`tests/gateway/intake/model.py`). A storm of 600,000 events a second meets gates that fold:
+
+| events a second | before: worst lag | stale until | now: worst lag | stale until |
+|---|---|---|---|---|
+| 300,000 | 1.9 s | | 1.7 s | |
+| 150,000 | 3.4 s | 5 s | 3.0 s | 5 s |
+| 100,000 | 5.9 s | 10 s | 4.4 s | 6 s |
+| 50,000 | 19 s | 26 s | 9.1 s | 10 s |
+
+The figures before are those of the earlier entry, whose storm lasted 40 s. No request waits over 1.5 s. Ordinary load makes 60 calls a second to gates and feeders in all, where reading the old code gives about 200.
+Sixty gateways with 12 million events a second make 120, and 30 in an overload about 400.
+
+## What failed on the way
+
+| guess | what happened |
+|---|---|
+| A window of 1.5 times the best rate, so that load can grow | Twice the capacity put the gates 2.0 s behind. A probe's own backlog already gives room to grow, and without the factor it was 1.6 s |
+| The aim is the least delay of the last 2 s, plus 0.3 s | A rising queue raised its own aim, and the lag settled at 1.4 to 2.6 s |
+| Raise the aim when this gateway's rate has collapsed | One unlucky gateway of five raised it, and pushed the lag to 2.2 s. It now goes by the whole cluster's rate, which positions give for nothing |
+| Judge an overload only when a probe is folded | The second probe comes seconds later. Judging at each request cut the worst lag with small senders from 10.8 to 7.8 s |
+| Tag each request with its turn, and take the tag back at a refusal | A later request could then pass its own sender's earlier one. The seeded test of the core found it |
+| Small senders get a quarter of the rate in an overload, and turns go by their starts | On real processes the fleet's own senders were then bulk, and waited behind a flood's large batches. It is now a half, and turns go by their ends |
+| Wait on plain events in the lanes and the grid | The supervisor ends a process whose vital task has no timeout. Every gateway was killed after 75 s, and no short test saw it. `overload.py` showed it as a late return to `ready` |
+
+## On real processes
+
+Not yet measured side by side.
+
+## What is left
+
+- The first second still goes in by a fixed width, so a cluster at a twelfth of the load is stale for 10 s. Bugs 436 and 1061 keep their expected failures.
+- A delay of 1.2 s that is no queue is taken for one in a storm. The window falls to a seventh, and takes half a minute to grow back.
+- Open slots take room from the window only in an overload. No run shows what that adds.
+- The simulator gives computing no time, so it has no place for this. The model of the gates stands in for it.
+- A sender's share of text is for each gateway, so one that uses five gets five shares.
