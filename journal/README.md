@@ -38,6 +38,15 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [Errors before a return that only the inventory shows](errors-before-an-undated-return.md) | Such a version is unknown until a healthy sample | No rollback to a version that may have been failing | A page in place of that rollback |
 | [Testing the divided gate](testing-the-divided-gate.md) | A model-run tester's runs on deciders, shards, joined entries, patches and upgrades | Four fixes: claims in one round, outcomes behind a backlog, stray 429s, the overview's cost | More refused calls at a true rate limit (57 settles for 500 drains, from 14) |
 | [An undo never rests on a deploy's reset](undos-after-a-reset.md) | Under `reset_by_deploy`, an undo needs a whole healthy run on each instance that it counts | No action is undone on bad samples, or none, after a deploy | Such an undo comes up to one run later |
+| [One page for one failure](one-page-for-one-failure.md) | The commons keeps incidents from the deciders' failing needs, and replaces pages at each receiver, making before it breaks; a retry is a mark that the usual slot obeys | 1 key for a rack of 10,000 hosts, not 1,501; one order for all | About 5% of a gate's CPU when every host fails; half an exchange a round while an incident is on hold |
+| [Sending off the leader's thread](sending-off-the-leaders-thread.md) | The loop reads plain TCP, and a helper thread encrypts and writes large messages | The leader's thread 0.81 to 0.70 in one crowded run; a full leader's turn 2.5 ms to 0.01 | A thread and a descriptor for a connection |
+| [Snapshots over several seals](snapshots-over-several-seals.md) | A seal appends its batches, and writes a few parts of the next snapshot | The longest round 191 ms to 18; half the cost of a batch | A start replays some batches |
+| [Seals of a large fleet](seals-of-a-large-fleet.md) | Every 60 s above six million series | A third of a calm shard, by counting | Twice the replay |
+| [Scoped tokens](scoped-tokens.md) | A gateway writes the scope into each order, and the commons checks it. Orders are a fifth sequence of the history | Teams cannot reach each other's targets; a million orders are filtered in about a second | Two stored fields for roles; no index |
+| [Waiting for a site](waiting-for-a-site.md) | A site's samples are filed under a hidden tenant. `wait_for` is a budget whose one place an unwell site takes | One action at a time, on later health only, with no change to the fold | The stand-in must be hidden in several places |
+| [Slow loading must not move groups](slow-loading.md) | Loading counts as neither silence nor being stuck | A start that settles | A worker that hangs in loading keeps its groups for up to ten minutes |
+| [A worker's share of a large fleet](a-workers-share-of-a-large-fleet.md) | Linked lists, and bulletins of changes | At a hundred times, about 130 ms/s a worker, and no long pause | 100 MB a worker |
+| [Climbing to a hundred times](climbing-to-a-hundred-times.md) | Run each step on separate machines, and remove what gives out | The table of where the time goes at that size | |
 
 ## The log
 
