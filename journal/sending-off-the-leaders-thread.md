@@ -39,6 +39,14 @@ I found that by reading, and have not seen it in a profile of a storm.
 
 The shared encodings were not measured alone. By the first profile they save about 3.5% of the thread.
 
+## On 25 machines
+
+With all of this, the leader's thread took **0.49 at fifty times**, where it had taken 0.61 at thirty. That is one run each, and other parts changed between them.
+Of its time, 16% went to receiving, half of that in decrypting. Raft took 13%, sending 9%, and encoding 4%.
+
+About half of that grows with the events. The rest is calls, whose number the gateways' gap between departures fixes at about a thousand a second. So I expect about 0.7 at a hundred times on those machines, and a full thread in its storm. Neither has run.
+Doubling that gap is the next thing to try. By this profile it would save about 0.07, and add 20 ms to an acknowledgement.
+
 ## Not done
 
 - **Executors' barriers by way of their zone's member.** An executor steps once in 4 ms for each machine, so all of them together ask for about 750 heads a second at any size, by counting. That is some 0.05 of the leader's thread.
