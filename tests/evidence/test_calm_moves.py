@@ -1,11 +1,13 @@
-"""The short way of a calm move leaves the state that the rules of rollouts would."""
+"""A calm move leaves the evidence as the rules of rollouts would, and is stored in one way."""
 
 import random
 from collections import Counter
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from galewatch.evidence.deploys import deploys
 from galewatch.evidence.deploys.moves import Moves
 from galewatch.evidence.event import Event
 from galewatch.policy.inventory import Patch
@@ -74,12 +76,13 @@ class Churn:
             ]
         ]
         stage.append(events)
-        stage.expire(rng.choice([1, 5, 5, 20]))
+        stage.expire(rng.choice([1, 5, 5, 20, 100]))
         free, chosen = (
             sorted(set(HOSTS) - {instance["host"] for instance in instances}),
             rng.choice(instances),
         )
-        match rng.choices(list(WEIGHTS), list(WEIGHTS.values())):
+        weights = WEIGHTS if stage.time % 2500 > 1800 else WEIGHTS | {"deploy": 0, "notice": 0, "recreate": 0}
+        match rng.choices(list(weights), list(weights.values())):
             case ["move"]:
                 instances[instances.index(chosen)] = self._new_instance(rng.choice(free))
                 self._patch(is_move=True)
@@ -107,16 +110,27 @@ class Churn:
                 stage.deploy(self._version, gap_s=0, ago_s=rng.choice([0, 30]))
 
 
-def states(seed, shape, takes_short_way):
-    churn, found = Churn(seed, shape, takes_short_way), []
-    for _ in range(120):
+def states(seed, shape, takes_short_way, is_restarted=False):
+    """Returns what is stored after each step, and what a reader finds then."""
+    churn, stored, read = Churn(seed, shape, takes_short_way), [], []
+    for step in range(160):
         churn.step()
-        found.append((churn.stage.saved(), len(churn.stage.notes.moves)))
-    return found
+        if is_restarted and step % 7 == 0:
+            churn.stage.restart()
+        observations, saved = churn.stage.observations, churn.stage.observations.save()
+        ledger = observations.histories.ledgers.get(observations.histories.series_of("cart"))
+        stored.append(churn.stage.saved())
+        read.append(
+            (replace(ledger, review_at=0), replace(saved, ledgers={}, moves={}), len(churn.stage.notes.moves))
+        )
+    return stored, read
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_a_calm_move_leaves_the_same_state_by_either_way(shape, monkeypatch):
+def test_a_calm_move_reads_as_any_other_and_is_stored_in_one_way(shape, monkeypatch):
+    monkeypatch.setattr(
+        deploys, "PRUNE_EVERY_S", 0.0
+    )  # Calm moves lapse on time, and others would soon after.
     ways, take_if_calm = Counter(), Moves.take_if_calm
 
     def counted(*arguments):
@@ -125,10 +139,10 @@ def test_a_calm_move_leaves_the_same_state_by_either_way(shape, monkeypatch):
 
     for seed in range(8):
         monkeypatch.setattr(Moves, "take_if_calm", counted)
-        short = states(seed, shape, takes_short_way=True)
-        assert states(seed, shape, takes_short_way=False) == short
+        stored, read = states(seed, shape, takes_short_way=True)
+        assert states(seed, shape, takes_short_way=False, is_restarted=True)[0] == stored
         monkeypatch.setattr(Moves, "take_if_calm", lambda *_: False)
-        assert states(seed, shape, takes_short_way=False) == short
+        assert states(seed, shape, takes_short_way=False)[1] == read
     assert min(ways[True], ways[False]) > 50
 
 

@@ -9,7 +9,6 @@ Invariants:
 """
 
 import contextlib
-import math
 import weakref
 from bisect import bisect_left
 from collections import deque
@@ -337,7 +336,7 @@ class Observations(Readings):
     def finish_verdicts(self) -> None:
         """Before a new policy, so that versions are judged by the conditions under which they ran. A slice
         must not have followed it yet, since a signal that it drops has no numbers there."""
-        for series in list(self.histories.ledgers):
+        for series in list(self.histories.ledgers.written):
             backlog.hurry(series, self)
         self.deploys.review(self.time, None)
         self.deploys.file_late_samples()
@@ -441,6 +440,7 @@ class Observations(Readings):
             facts=self.facts.copy(),
             labels=self._changes.labels.copy(),
             clusters=self.clusters.marks.copy(),
+            moves=histories.ledgers.calm.copy(),
             time=self.time,
             answers=self.answers,
             awaited=self._waiting.save(),
@@ -451,7 +451,7 @@ class Observations(Readings):
             dropped=self._waiting.save_dropped(),
             absent=list(self._absent),
         )
-        stores = histories.by_series.copy(), histories.ledgers.copy()
+        stores = histories.by_series.copy(), histories.ledgers.written.copy()
         return Capture(self.tables, self.changed.copy(), rest, *stores, self.numbers, only)
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
@@ -474,7 +474,9 @@ class Observations(Readings):
             for series, history in self._owned(saved.notices):
                 self.histories.by_series.put_away(series, history)
             for series, ledger in self._owned(saved.ledgers):
-                self.histories.put_away(series, ledger, math.inf)
+                self.histories.put(series, ledger, is_in_use=False)
+            for series, calm in self._owned(saved.moves):
+                self.histories.ledgers.restore_moves(series, calm)
             changed, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
             self.changed[self.numbers.own_numbers(changed.astype(np.int64))] = positions
             self.changed[STRAY] = 0

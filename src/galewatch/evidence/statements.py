@@ -153,6 +153,7 @@ class Statements:
                 self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
         elif declared.role == "deploy" and event.version:
             notice = DeployNotice(event.version, event.ts, event.position, event.sent_ts)
+            self._observations.histories.write_calm_moves(series)
             review_at = self._observations.histories.ledgers.get(series, BLANK).review_at
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)

@@ -13,7 +13,6 @@ from galewatch.native.writer import Writer
 
 _pack = kernel("pack_parting", c_void_p, c_void_p, c_int64, c_int64, brief=True)
 _read = kernel("read_parting", c_void_p, c_void_p, c_int64, c_char_p, c_int64, brief=True)
-_is_calm = kernel("parts_calmly", c_void_p, c_int64, brief=True)
 _forget = kernel("forget_in_tables", c_void_p, c_int64, brief=True)
 
 
@@ -32,13 +31,13 @@ class SubjectTables:
 
 
 class Findings(ctypes.Structure):
-    """A `struct parting`. Its last three fields say what the newest packing found."""
+    """A `struct parting`. Its last four fields say what the newest packing found."""
 
     _fields_ = (
         *((name, c_void_p) for name in ("tables", "plans", "record_plan")),
         *((name, c_int64) for name in ("count", "kept", "judged")),
         ("first_ts", c_double),
-        *((name, c_int64) for name in ("by_host", "has_labels")),
+        *((name, c_int64) for name in ("by_host", "has_labels", "is_calm")),
     )
 
 
@@ -59,16 +58,8 @@ class Parting:
         self.found = Findings(*map(ctypes.addressof, self._pointers), record_plan, *counts)
         self._address = ctypes.addressof(self.found)
         self._written = Writer(self._address).written
-
-    def _checked(self, slot: int) -> int:
-        return self._tables[0].checked(slot) if self._tables else slot
-
-    def is_calm(self, slot: int) -> bool:
-        """Tells whether `ConditionTable.is_calm` holds in every table."""
-        return bool(_is_calm(self._address, self._checked(slot)))
-
-    def pack(self, slot: int) -> bytes:
-        return self._written(_pack, self._checked(slot))
+        self.pack = partial(self._written, _pack)
+        """Returns one slot's rows, packed, and sets `found`."""
 
     def read(self, packed: bytes) -> bytes:
         """Returns MessagePack. For each packed table it has the traces, and `ConditionTable.parted_rows`."""

@@ -115,6 +115,7 @@ struct parting {
     // What `pack_parting` found.
     double first_ts;  // Of the oldest sample, alerts aside.
     int64_t by_host, has_labels;  // Of any row in a judged table.
+    int64_t is_calm;  // In all the tables.
 };
 
 // It comes before one table's packed record, if there is one, and its packed rows.
@@ -135,8 +136,14 @@ static uint8_t *pack_copy(const struct plan *plan, const void *record, uint8_t *
 }
 
 // Packs an instance's rows and records. Returns their size, or the room that they may need if that is more.
+// It writes nothing for a slot that the tables lack.
 int64_t pack_parting(struct parting *p, uint8_t *out, int64_t room, int64_t slot) {
     int64_t most = 0;
+    p->is_calm = true;
+    for (int64_t at = 0; at < p->count; at++) {
+        if (slot < 0 || slot >= p->tables[at]->slots) return 0;
+        p->is_calm &= is_calm(p->tables[at], slot);
+    }
     for (int64_t at = 0; at < p->kept; at++) most += 2 * (sizeof(struct series) + count_rows(p->tables[at], slot) * p->tables[at]->stride);
     if (most > room) return most;
     uint8_t *end = out;
@@ -197,11 +204,4 @@ int64_t read_parting(const struct parting *p, uint8_t *out, int64_t room, const 
     put_array(&w, p->kept);
     for (int64_t at = 0; in && at < p->kept; at++) in = put_parted(&w, p, at, in, packed + size);
     return in == packed + size ? w.size : 0;
-}
-
-// Whether the instance is calm in all the tables.
-int64_t parts_calmly(const struct parting *p, int64_t slot) {
-    for (int64_t at = 0; at < p->count; at++)
-        if (!is_calm(p->tables[at], slot)) return false;
-    return true;
 }

@@ -408,17 +408,17 @@ class ConditionTable:
             pool.items, pool.capacity = items.ctypes.data, room
             self._pools[name] = items
 
-    def checked(self, slot: int) -> int:
+    def _checked(self, slot: int) -> int:
         if not 0 <= slot < len(self.first):
             raise IndexError(f"slot {slot} is beyond the table's {len(self.first)}")
         return slot
 
     def _on(self, function: Any, slots: Integers, *arguments: Any) -> int:
         if len(slots) > _FEW:
-            self.checked(slots.view(np.uint64).max().item())
+            self._checked(slots.view(np.uint64).max().item())
         else:
             for slot in slots.tolist():
-                self.checked(slot)
+                self._checked(slot)
         count: int = function(self.address, address(slots, np.int64, len(slots)), len(slots), *arguments)
         return count
 
@@ -436,7 +436,7 @@ class ConditionTable:
             return _pack_slot(slots[0])
         for slot in slots:
             if not 0 <= slot < size:
-                self.checked(slot)
+                self._checked(slot)
         return array("q", slots).tobytes()
 
     # Reading. Readings and traces come as MessagePack.
@@ -448,7 +448,7 @@ class ConditionTable:
         return self.rules[self.choice_at(slot)]
 
     def read(self, slot: int, time: float) -> bytes:
-        return self._written(_read_series, self.checked(slot), time)
+        return self._written(_read_series, self._checked(slot), time)
 
     def read_pods(self, slots: Sequence[int], time: float) -> bytes:
         """A list for each slot."""
@@ -456,14 +456,14 @@ class ConditionTable:
 
     def read_variants(self, slot: int, time: float) -> bytes:
         """In the order of `copy_rows`."""
-        return self._written(_read_variants, self.checked(slot), time)
+        return self._written(_read_variants, self._checked(slot), time)
 
     def is_calm(self, slot: int) -> bool:
         """Whether it surely neither fires, nor may soon, nor has a recovery still to prove."""
-        return bool(_is_calm(self.address, self.checked(slot)))
+        return bool(_is_calm(self.address, self._checked(slot)))
 
     def next_change(self, slot: int, time: float) -> float:
-        _read_next_change(self.address, self.checked(slot), time, ctypes.byref(out := c_double()))
+        _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))
         return out.value
 
     def sampled(self, slots: Integers, ended_ts: float = math.inf, lasted_s: float = 0.0) -> Floats:
@@ -520,7 +520,7 @@ class ConditionTable:
 
     def first_full_row(self, slot: int) -> int:
         """Expands the slot's row if it is calm. Returns its place in `rows`, or 0."""
-        _expand(self.address, _pack_slot(self.checked(slot)), 1)
+        _expand(self.address, _pack_slot(self._checked(slot)), 1)
         return self.first.item(slot)
 
     def rows_of(self, slot: int) -> Iterator[np.void]:
@@ -656,7 +656,7 @@ class ConditionTable:
         self.announce([joined])
         self.make_room()
         return bool(
-            _stand_in(self.address, self.checked(left), self.checked(joined), variant, time, position)
+            _stand_in(self.address, self._checked(left), self._checked(joined), variant, time, position)
         )
 
     def forget(self, slots: list[int]) -> None:
@@ -683,7 +683,7 @@ class ConditionTable:
 
     def parted_rows(self, slot: int) -> bytes:
         """Copies of one slot's rows that owe no reset and name no slot, for `with_late_sample`."""
-        return self._written(_read_parted_rows, self.checked(slot))
+        return self._written(_read_parted_rows, self._checked(slot))
 
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""

@@ -255,11 +255,11 @@ class Deploys:
 
     def file_late_samples(self) -> None:
         """Before a new policy, whose tables may read them otherwise."""
-        for series in self._histories.ledgers:
-            ledger = self._histories.ledgers.peek(series)
-            if any(period.late for period in ledger.departed):
+        for series in list(written := self._histories.ledgers.written):
+            if any(period.late for period in written.peek(series).departed):
+                ledger = self._histories.ledgers[series]
                 filed = (self.pasts.opened(one).packed() if one.late else one for one in ledger.departed)
-                self._histories.ledgers[series] = replace(ledger, departed=tuple(filed))
+                self._histories.put(series, replace(ledger, departed=tuple(filed)))
 
     def strays(self, samples: Samples, start: int, stop: int) -> None:
         """Keeps those among some rows that may be of instances which are about to be listed."""
@@ -314,12 +314,12 @@ class Deploys:
         histories = self._histories
         for series, (service, ledger) in histories.take_due(time, is_rationed=position is not None).items():
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
-            history, ledger = histories.by_series.peek(series), replace(ledger, review_at=math.inf)
-            if history and not _is_closed(history, time) and not self.is_unseen(series):
-                histories.ledgers[series] = ledger
+            histories.ledgers[series] = ledger = replace(ledger, review_at=math.inf)
+            history = histories.by_series.peek(series)
+            if history and not is_closed(history, time) and not self.is_unseen(series):
                 history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
-            histories.put_away(series, self._pruned(service, history, ledger, time), math.inf)
+            histories.put(series, self._pruned(service, history, ledger, time))
 
     def _judged(
         self, series: int, history: History, ledger: VersionLedger, time: float, is_urgent: bool
@@ -427,9 +427,9 @@ def _last_of_unreplaced(
     return {version: left for version, left in last_left.items() if version in unreplaced}
 
 
-def _is_closed(history: History, time: float) -> bool:
+def is_closed(history: History, time: float) -> bool:
     """Tells whether no review would take any of its verdicts again."""
-    return not any(_is_open(notice.before, time) for notice in history[1:]) and awaits_no_verdict(history)
+    return not any(_is_open(notice.before, time) for notice in history[1:]) and _awaits_no_verdict(history)
 
 
 def is_settled(history: History, time: float) -> bool:
@@ -439,7 +439,7 @@ def is_settled(history: History, time: float) -> bool:
     )
 
 
-def awaits_no_verdict(history: History) -> bool:
+def _awaits_no_verdict(history: History) -> bool:
     """Tells whether each of its periods has been judged as it now stands."""
     first = history[0]
     for notice in history[1:]:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import heapq
 import math
-from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -20,6 +19,7 @@ from galewatch.evidence.deploys.ledger import (
     VersionLedger,
     VersionRollout,
 )
+from galewatch.evidence.deploys.ledgers import Ledgers
 from galewatch.evidence.deploys.packed_store import PackedStore
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
@@ -44,11 +44,8 @@ T = TypeVar("T")
 Waiting = TypeVar("Waiting", DeployNotice, VersionRollout)
 _Review = tuple[float, str]
 """When a service is to be judged again, and its name."""
-FEW_DEPARTED = 8
-"""A ledger with more stays open between its moves, since each would decode and encode them all."""
 
 _decode_timeline = msgspec.msgpack.Decoder(History).decode
-_decode_ledger = msgspec.msgpack.Decoder(VersionLedger).decode
 _FIELD_NAMES = msgspec.msgpack.encode(
     [record.__struct_fields__ for record in (VersionFailure, Proof, Headcount, Verdict, DeployNotice)]
 )
@@ -88,7 +85,7 @@ class Histories:
     def __init__(self, tables: Tables, numbers: FleetNumbers, rations: Rations) -> None:
         self.world, self.rations = tables.world, rations
         self.pasts = InstanceHistoryReader(tables, numbers, rollback_symptoms(tables.world.policy))
-        self.by_series, self.ledgers = timeline_store(), PackedStore(_decode_ledger, BLANK)
+        self.by_series, self.ledgers = timeline_store(), Ledgers()
         self._with_holes: set[int] = set()
         """It has each series whose ledger has holes, and may have others."""
         self.unlisted = Unlisted(rations)
@@ -121,39 +118,40 @@ class Histories:
                     found[self.world.subject_name(series, "service")] = arrivals[-1]
         return found
 
-    def put(self, series: int, ledger: VersionLedger) -> None:
-        """Stores a ledger that may soon be read again."""
-        if ledger.review_at != math.inf and ledger.review_at != self.ledgers.peek(series).review_at:
+    def put(self, series: int, ledger: VersionLedger, is_in_use: bool = True) -> None:
+        """Stores a ledger, which must have the service's calm moves if there are any."""
+        if ledger.review_at != math.inf and ledger.review_at != self.ledgers.written.peek(series).review_at:
             heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))
-        self._store(series, ledger, self.ledgers.__setitem__)
-
-    def put_away(self, series: int, ledger: VersionLedger, was_due_at: float) -> None:
-        """Stores a calm service's ledger, as bytes unless it is in use. `was_due_at` was its `review_at`."""
-        if ledger.review_at != math.inf and ledger.review_at != was_due_at:
-            service = self.world.catalog.services[self.world.subject_of(series)]
-            heapq.heappush(self._reviews, (ledger.review_at, service))
-        stays_open = self.ledgers.is_open(series) or len(ledger.departed) > FEW_DEPARTED
-        self._store(series, ledger, self.ledgers.__setitem__ if stays_open else self.ledgers.put_away)
-
-    def _store(self, series: int, ledger: VersionLedger, keep: Callable[[int, VersionLedger], None]) -> None:
         if ledger.holes:
             self._with_holes.add(series)
-        if ledger.departed or ledger != BLANK:
-            keep(series, ledger)
-        else:
+        if not ledger.departed and ledger == BLANK:
             self.ledgers.pop(series, None)
+        elif is_in_use:
+            self.ledgers[series] = ledger
+        else:
+            self.ledgers.calm.pop(series, None)
+            self.ledgers.written.put_away(series, ledger)
+
+    def write_calm_moves(self, series: int) -> None:
+        """Call it when a service stirs in a way that need not change its ledger."""
+        if series in self.ledgers.calm:
+            self.put(series, self.ledgers[series])
 
     def tidy(self, time: float) -> None:
         self.by_series.tidy(time)
-        self.ledgers.tidy(time)
+        self.ledgers.written.tidy(time)
 
     def forget(self, series: int) -> bool:
         """Whether it had a timeline."""
-        self.ledgers.pop(series, None)
-        return self.by_series.pop(series, None) is not None
+        if series in self.ledgers:
+            del self.ledgers[series]
+        if has_timeline := series in self.by_series:
+            del self.by_series[series]
+        return has_timeline
 
     def take_due(self, time: float, is_rationed: bool) -> dict[int, tuple[str, VersionLedger]]:
         """Returns each service whose review has come, and its ledger. A partition has only so many."""
+        self.ledgers.drop_lapsed_moves(time)
         while self._reviews and self._reviews[0][0] <= time:
             review = heapq.heappop(self._reviews)
             heapq.heappush(self._overdue.setdefault(partition_of("service", review[1]), []), review)
@@ -165,7 +163,7 @@ class Histories:
                 slot = self.world.targets["service"].get(service)
                 if slot is None or not (signal := self.world.deploy_signal):
                     continue
-                ledger = self.ledgers.peek(series := self.world.series[signal].item(slot))
+                ledger = self.ledgers.get(series := self.world.series[signal].item(slot))
                 if ledger.review_at == review_at:
                     due[series] = service, ledger
             if not heap:
@@ -176,9 +174,12 @@ class Histories:
         """Call it before the tables follow a new policy, which may read the departed's rows otherwise."""
         old = self.world.policy
         is_same = rollback_symptoms(old) == rollback_symptoms(new) and read_departures_alike(old, new)
+        is_same = is_same and longest_window_s(old) == longest_window_s(
+            new
+        )  # That says which moves are calm.
         for series in () if is_same else self.ledgers:
-            if (ledger := self.ledgers.peek(series)).departed:
-                self.ledgers.put_away(series, self.pasts.detached(ledger))
+            if (ledger := self.ledgers.peek(series)).departed or ledger.joined:
+                self.put(series, self.pasts.detached(ledger), is_in_use=False)
 
     def carry(self, old: Histories, tables: Tables) -> None:
         """Takes over what was kept under another policy."""

@@ -26,6 +26,7 @@ UNFILED_MAX = 64
 """How many late samples a stay notes before it files them."""
 _LATE = struct.Struct("<qqddq")
 """A series of the fleet, a variant, a `ts`, a value and a position."""
+_SERIES = struct.Struct("<q")
 
 _decode_parting = msgspec.msgpack.Decoder(list[tuple[list[Trace], bytes]]).decode
 
@@ -94,9 +95,10 @@ class InstanceHistoryReader:
 
     def pack(self, slot: int) -> bytes:
         """Returns an instance's `InstancePeriod.parting`, and sets `parting.found`."""
-        packed, in_fleet, series = self.parting.pack(slot), self._numbers.fleet_number, self._world.series
-        numbers = [in_fleet(series[signal].item(slot)) for _, _, signal in self.judged["instance"]]
-        return self._series_numbers.pack(*numbers) + packed
+        numbers = b""
+        for _, _, signal in self.judged["instance"]:
+            numbers += _SERIES.pack(self._numbers.fleet_number(self._world.series[signal].item(slot)))
+        return numbers + self.parting.pack(slot)
 
     def unpacked(self, period: InstancePeriod) -> InstancePeriod:
         """Returns the period with its traces and rows, but without its late samples in them."""

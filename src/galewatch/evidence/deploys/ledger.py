@@ -8,6 +8,7 @@ instances, and by the next seal a slice may have given its own number to another
 """
 
 import math
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -183,6 +184,24 @@ class VersionLedger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unready: tuple[tuple[float, float], ...] = ()
     """If instances have had no listed version: the last few periods in which no more than half of the
     service's were ready. Only the notices can tell which versions those were on."""
+
+    def with_move(
+        self, time: float, ended: Sequence[InstancePeriod], came: Iterable[int], width: int
+    ) -> "VersionLedger":
+        """Records that some instances' periods ended and others' began, in a service that had so many."""
+        joined, passed, early = self.joined.copy(), self.passed.copy(), self.early.copy()
+        for period in ended:
+            for by_slot in joined, passed, early:
+                by_slot.pop(period.slot, None)
+        joined.update(dict.fromkeys(came, time))
+        most = 2 * max(width, len(ended), self.departed[-1].among if self.departed else 0)
+        return msgspec.structs.replace(
+            self,
+            joined=joined or EMPTY,
+            passed=passed or EMPTY,
+            early=early or EMPTY,
+            departed=(*self.departed, *ended)[-max(DEPARTED_MIN, most) :],
+        ).due_by(time + KEPT_S)
 
     def with_echoes(self, echoes: list[ResidualErrors], time: float) -> "VersionLedger":
         """One that has returned is kept until no run can still begin before its end."""

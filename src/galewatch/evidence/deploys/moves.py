@@ -1,30 +1,38 @@
-"""Writes the instances that come and go into their service's ledger.
+"""Records the instances that come and go.
 
-Most moves are *calm*: a healthy instance gives way to another on the same version, and the service is ready
-before and after. Such a move says nothing of any rollout, so its record is all that it takes.
+Most moves are *calm*: long after any deploy, a healthy instance gives way to another on the same version, and
+the service is ready before and after. Such a move says nothing of any rollout, and is only set beside its
+service's ledger (`ledgers.py`). `rollouts.py` has the rules for all others.
 
-Invariant: a calm move leaves the very state that `rollouts.py` would, which has the rules for all others.
+Invariants:
+- Whether a move is calm follows from the log alone, since seals show it.
+- After a calm move a ledger reads as it would if `rollouts.py` had taken the move.
 """
 
 import math
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.deploys import Deploys, awaits_no_verdict, is_settled
+from galewatch.evidence.deploys.deploys import Deploys, is_closed, is_settled
 from galewatch.evidence.deploys.ledger import (
-    DEPARTED_MIN,
+    BLANK,
     EMPTY,
     KEPT_S,
     NO_TRACES,
     InstancePeriod,
     VersionLedger,
 )
+from galewatch.evidence.deploys.ledgers import NO_MOVES
 from galewatch.evidence.deploys.releases import History, bounded, resets
 from galewatch.evidence.deploys.traces import LATE_S, Trace
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import ConditionTable
 from galewatch.policy.topology import Census
+
+CALM_MOVES_MAX = 32
+"""Every read of a ledger goes through its calm moves, so a service with more has them written."""
 
 Totals = Mapping[str | None, int]
 """How many instances a service had of each version."""
@@ -36,7 +44,7 @@ class Moves:
     def __init__(self, observations: Readings, deploys: Deploys) -> None:
         self._deploys, self._histories, self._pasts = deploys, observations.histories, deploys.pasts
         self._world, self._topology = observations.world, observations.world.topology
-        self._fleet_slot = observations.numbers.fleet_slot
+        self._fleet_slot = partial(observations.numbers.fleet_slot, "instance")
 
     # Calm moves
 
@@ -57,23 +65,52 @@ class Moves:
         """
         if not (signal := self._world.deploy_signal):
             return False
-        histories, series = self._histories, self._world.series[signal].item(service)
-        ledger, history = histories.ledgers.peek(series), histories.by_series.peek(series)
-        if ledger.lingering or ledger.echoes or ledger.holes or (history and not awaits_no_verdict(history)):
+        topology, ledgers, series = (
+            self._topology,
+            self._histories.ledgers,
+            self._world.series[signal].item(service),
+        )
+        ledger, history = ledgers.written.peek(series), self._histories.by_series.peek(series)
+        calm, is_listed = ledgers.calm.get(series, NO_MOVES), service in topology.listed
+        if len(calm.moves) >= CALM_MOVES_MAX or (history and not self._is_long_ago(history, is_listed, time)):
             return False
-        if service in self._topology.listed:
+        if ledger is not BLANK and not self._is_at_rest(ledger, left):
+            return False
+        if is_listed:
             totals = self._totals_if_serving(service, left, joined, ledger, history, before)
         else:
-            total = self._topology.instances["service"].counts.item(service) - len(joined) + len(left)
-            totals = {None: total} if total and not any(map(self._topology.is_listed, left)) else None
-        if not (totals and all(map(self._pasts.parting.is_calm, left))):
+            total = topology.instances["service"].counts.item(service) - len(joined) + len(left)
+            totals = {None: total} if total else None
+        if not totals:
             return False
+        ended, reported, found = [], math.inf, self._pasts.parting.found
+        for slot in left:
+            period = self._period(service, slot, topology.instance_version(slot), totals, time, is_realiased)
+            if not found.is_calm or period.is_named != is_listed:
+                return False
+            if calm.moves and (since := calm.came_at(period.slot)) > -math.inf:
+                period = replace(period, since=since)
+            ended.append(period)
+            reported = min(reported, found.first_ts)
         if left or joined:
-            moved = self.with_moves(ledger, service, left, joined, totals, history, time, EMPTY, is_realiased)
-            histories.put_away(series, moved, ledger.review_at)
+            came = tuple(map(self._fleet_slot, joined))
+            ledgers.add_move(series, ended, came, sum(totals.values()), time, reported)
+        if is_listed and (heard := self._early_traces(service, joined, time)):
+            self._histories.put(series, _with_early_traces(ledgers[series], heard, time))
         if history and joined:
             self.reset_unversioned(joined, history, position)
         return True
+
+    def _is_long_ago(self, history: History, is_listed: bool, time: float) -> bool:
+        """Tells whether no verdict on these deploys could need to know of a move that comes now."""
+        past_s = KEPT_S if is_listed else max(KEPT_S, self._deploys.window_s)
+        return history[-1].ts + past_s < time and is_closed(history, time)
+
+    def _is_at_rest(self, ledger: VersionLedger, left: list[int]) -> bool:
+        """Tells whether it follows no errors or holes, and says nothing of those that leave."""
+        if ledger.lingering or ledger.echoes or ledger.holes:
+            return False
+        return not any(slot in ledger.joined or slot in ledger.passed for slot in map(self._fleet_slot, left))
 
     def _totals_if_serving(
         self,
@@ -95,7 +132,7 @@ class Moves:
         if 2 * ready <= total or (listed is not None and bounded(listed) != current):
             return None
         for slot in left:
-            if topology.instance_version(slot) != listed or not topology.is_listed(slot):
+            if topology.instance_version(slot) != listed:
                 return None
             total, ready = total + 1, ready + topology.is_ready(slot)
         for slot in joined:
@@ -128,63 +165,63 @@ class Moves:
         `reversioned` has the old version of each that stays and has another. `is_realiased` tells whether a
         service has gained or lost an alias, other than with an instance that came or went.
         """
-        topology, pasts, fleet_slot = self._topology, self._pasts, self._fleet_slot
-        ended, came = ([*left, *reversioned], [*joined, *reversioned]) if reversioned else (left, joined)
-        departed, reported, found = ledger.departed, ledger.reported, pasts.parting.found
-        most = 2 * max(sum(totals.values()), len(ended), departed[-1].among if departed else 0)
-        since, passed, early = ledger.joined.copy(), ledger.passed.copy(), ledger.early.copy()
-        periods = []
-        for slot in ended:
-            number, parting, has_left = (
-                fleet_slot("instance", slot),
-                pasts.pack(slot),
-                slot not in reversioned,
+        ended, reported = [], ledger.reported
+        for slot in *left, *reversioned:
+            listed = reversioned[slot] if slot in reversioned else self._topology.instance_version(slot)
+            period = self._period(service, slot, listed, totals, time, is_realiased)
+            reported = min(reported, self._pasts.parting.found.first_ts)
+            if slot in reversioned:  # Its later samples go to its own rows.
+                period = replace(self._pasts.unpacked(period), rows=EMPTY, is_lost=False).packed()
+            ended.append(
+                replace(
+                    period,
+                    among=max(period.among, len(left) * (listed is None)),
+                    since=ledger.joined.get(period.slot, -math.inf),
+                    passed_at=ledger.passed.get(period.slot, -math.inf),
+                    early=ledger.early.get(period.slot, EMPTY),
+                )
             )
-            listed = topology.instance_version(slot) if has_left else reversioned[slot]
-            is_lost = (found.by_host and not self.on_its_host(service, slot)) or (
-                found.has_labels and is_realiased and is_realiased(service)
-            )
-            period = InstancePeriod(
-                number,
-                version := listed and bounded(listed),
-                is_named=topology.is_listed(slot),
-                is_ready=topology.is_ready(slot),
-                since=since.pop(number, -math.inf),
-                left=time,
-                among=max(totals.get(version, 0), len(left) * (version is None)),
-                traces=EMPTY,
-                signs=NO_TRACES,
-                series=EMPTY,
-                rows=EMPTY,
-                passed_at=passed.pop(number, -math.inf),
-                is_lost=has_left and bool(is_lost),
-                early=early.pop(number, EMPTY),
-                id=self._world.catalog.instance_ids[slot],
-                parting=parting,
-            )
-            # The later samples of an instance that stays go to its own rows.
-            periods.append(period if has_left else replace(pasts.unpacked(period), rows=EMPTY).packed())
-            reported = min(reported, found.first_ts)
-        for slot in came:
-            since[fleet_slot("instance", slot)] = time
-        for slot in reversioned:
-            passed[fleet_slot("instance", slot)] = time
-        heard = (
-            self._early_traces(service, joined, time)
-            if joined and self._histories.unlisted.has_any
-            else EMPTY
+        came = [*joined, *reversioned]
+        ledger = ledger.with_move(time, ended, map(self._fleet_slot, came), sum(totals.values()))
+        passed = ledger.passed | dict.fromkeys(map(self._fleet_slot, reversioned), time)
+        ledger = replace(ledger, reported=reported, passed=passed or EMPTY)
+        if self._topology.lists_instances(service) and (heard := self._early_traces(service, joined, time)):
+            return _with_early_traces(ledger, heard, time)
+        return ledger.due_by(time) if history and self._bears_on_verdict(history, came, time) else ledger
+
+    def _period(
+        self,
+        service: int,
+        slot: int,
+        listed: str | None,
+        totals: Totals,
+        time: float,
+        is_realiased: Callable[[int], bool] | None,
+    ) -> InstancePeriod:
+        """Returns the period that an instance ends now, without what the ledger knows of how it began."""
+        parting, found, id_ = (
+            self._pasts.pack(slot),
+            self._pasts.parting.found,
+            self._world.catalog.instance_ids[slot],
         )
-        for slot, traces in heard.items():
-            early[fleet_slot("instance", slot)] = traces
-        is_news = heard or (history and self._bears_on_verdict(history, came, time))
-        return replace(
-            ledger,
-            early=early or EMPTY,
-            joined=since or EMPTY,
-            passed=passed or EMPTY,
-            departed=(*departed, *periods)[-max(DEPARTED_MIN, most) :],
-            reported=reported,
-            review_at=min(ledger.review_at, max(ledger.rests_until, time if is_news else time + KEPT_S)),
+        is_lost = (found.by_host and not self.on_its_host(service, slot)) or (
+            found.has_labels and is_realiased and is_realiased(service)
+        )
+        return InstancePeriod(
+            self._fleet_slot(slot),
+            version := listed and bounded(listed),
+            is_named=bool(id_),
+            is_ready=self._topology.is_ready(slot),
+            left=time,
+            among=totals.get(version, 0),
+            traces=EMPTY,
+            signs=NO_TRACES,
+            series=EMPTY,
+            rows=EMPTY,
+            is_lost=bool(is_lost),
+            early=EMPTY,
+            id=id_,
+            parting=parting,
         )
 
     def on_its_host(self, service: int, slot: int) -> list[int]:
@@ -196,9 +233,9 @@ class Moves:
     def _early_traces(
         self, service: int, joined: list[int], time: float
     ) -> dict[int, dict[str, list[Trace]]]:
-        """Returns what those that join sent before they were listed, by slot and condition."""
+        """Returns what those that join sent before they were listed, by the fleet's slot and by condition."""
         unlisted, catalog = self._histories.unlisted, self._world.catalog
-        if not (self._topology.lists_instances(service) and unlisted.may_have(catalog.services[service])):
+        if not (joined and unlisted.has_any and unlisted.may_have(catalog.services[service])):
             return {}
         symptoms: dict[str, dict[str, ConditionTable]] = {}
         for name, table, signal in self._pasts.judged["instance"]:
@@ -209,7 +246,7 @@ class Moves:
             for slot in joined:
                 whose = signal, catalog.services[service], catalog.instance_ids[slot]
                 if traces := unlisted.traces(whose, slot, tables, time, is_query):
-                    found.setdefault(slot, {}).update(traces)
+                    found.setdefault(self._fleet_slot(slot), {}).update(traces)
         return found
 
     def _bears_on_verdict(self, history: History, came: list[int], time: float) -> bool:
@@ -226,3 +263,9 @@ class Moves:
         for moment in resets(history)[-1:]:
             for signal in self._deploys.instance_signals:
                 self._deploys.reset(list(map(self._world.series[signal].item, joined)), moment, position)
+
+
+def _with_early_traces(
+    ledger: VersionLedger, heard: dict[int, dict[str, list[Trace]]], time: float
+) -> VersionLedger:
+    return replace(ledger, early=ledger.early | heard).due_by(time)

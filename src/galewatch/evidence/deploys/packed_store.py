@@ -54,9 +54,6 @@ class PackedStore(MutableMapping[int, Record], Generic[Record]):
         self._all[series] = bytes(memoryview(self._compress(encoded) if self._compress else encoded))
         self._opened_at.pop(series, None)
 
-    def is_open(self, series: int) -> bool:
-        return series in self._opened_at
-
     def peek(self, series: int) -> Record:
         """Reads a record and leaves it as bytes. It is blank if there is none."""
         if type(found := self._all.get(series, self._blank)) is not bytes:

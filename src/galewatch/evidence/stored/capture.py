@@ -66,7 +66,7 @@ class Capture:
         has_any, rest = self._changed != 0, self._rest
         for signal, slots in self._occupied:
             has_any[self._series[signal].take(slots)] = True
-        for by_series in rest.facts, rest.labels, rest.clusters, self._timelines, self._ledgers:
+        for by_series in rest.facts, rest.labels, rest.clusters, rest.moves, self._timelines, self._ledgers:
             has_any[np.fromiter(by_series, np.int64, len(by_series))] = True
         return np.flatnonzero(has_any)
 
@@ -95,6 +95,7 @@ class Capture:
             clusters=self._among(rest.clusters, series),
             notices=self._among(self._timelines, series, timelines),
             ledgers=self._among(self._ledgers, series, ledgers),
+            moves=self._among(rest.moves, series),
             changes=memoryview(changes.tobytes()),
         )
 

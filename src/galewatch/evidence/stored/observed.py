@@ -8,6 +8,7 @@ from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import StoredTable
 from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.ledgers import CalmMoves
 from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.deploys.unlisted import Gap, Newcomer
 from galewatch.evidence.facts.absent import Absent
@@ -34,6 +35,8 @@ class Observed(msgspec.Struct, frozen=True):
     labels: dict[int, Kept] = {}
     clusters: dict[int, tuple[int, ...]] = {}
     """The marks of the clusters that each series has come from."""
+    moves: dict[int, CalmMoves] = {}
+    """They come on top of `ledgers`."""
 
     # What belongs to no series.
     awaited: list[Awaited] = []
@@ -72,6 +75,7 @@ OBSERVED_BULK = (
     "facts",
     "notices",
     "ledgers",
+    "moves",
     "awaited",
     "absent",
     "changes",
