@@ -56,10 +56,10 @@ class Statements:
         self._partitions = partitions
         self._observations, self._changes, self._book, self._deploys = observations, changes, book, deploys
         self._world, self._waiting, self._absent = observations.world, waiting, absent
-        self._subjects_of_facts: set[Subject] = {"host"}  # A host that is renamed takes its instances' along.
-        self._subjects_of_facts.update(
-            one.of for one in observations.world.policy.signals.values() if one.role == "fact"
-        )
+        signals = observations.world.policy.signals.items()
+        self._fact_signals = [
+            (signal, declared.of) for signal, declared in signals if declared.role == "fact"
+        ]
 
     def set_facts(self, series: int, new: Facts, position: int) -> None:
         if self._book.put(series, new):
@@ -187,7 +187,7 @@ class Statements:
     def follow_departures(self, touched: Touched, position: int, time: float) -> None:
         """Call it before the subjects that left are forgotten."""
         world, book = self._world, self._book
-        if not (book.facts and (touched.realiased or any(map(touched.left.get, self._subjects_of_facts)))):
+        if not (book.facts and (touched.realiased or self._has_facts_among(touched.left))):
             return
         renamed = dict(renames.series_of_facts(touched, world))
         for old, new in renamed.items():
@@ -197,6 +197,13 @@ class Statements:
             if book.holding.get(signal):
                 leavers = [one for one in world.series[signal][slots].tolist() if one not in renamed]
                 self._keep_for_return(signal, leavers, time)
+
+    def _has_facts_among(self, slots: dict[Subject, list[int]]) -> bool:
+        for signal, of in self._fact_signals:
+            for slot in slots[of]:
+                if self._world.series[signal].item(slot) in self._book.facts:
+                    return True
+        return False
 
     def follow_arrivals(self, touched: Touched, position: int, time: float) -> None:
         world = self._world

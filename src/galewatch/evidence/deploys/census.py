@@ -12,7 +12,6 @@ Invariant: a census that was kept says the same as a new one would. So none is e
 
 import math
 from bisect import bisect_left, insort
-from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
@@ -30,7 +29,7 @@ from galewatch.evidence.deploys.releases import (
     without_echoes,
 )
 from galewatch.evidence.readings import Readings
-from galewatch.policy.schema import Premise, share_of
+from galewatch.policy.schema import Premise, Target, share_of
 from galewatch.policy.topology import TARGETS, Count, Topology, Touched
 from galewatch.policy.world import Need, World
 
@@ -298,8 +297,8 @@ class Censuses:
         self._observations = observations
         self._kept: dict[Need, list[Census]] = {}
         self._changed: dict[Need, set[int]] = {}
-        self._targets = Counter[str]()
-        """Of the kept ones."""
+        self._kept_on: dict[Target, dict[int, list[Need]]] = {of: {} for of in TARGETS}
+        """The same needs, by the sort and the slot of their targets."""
         self._is_heeded = bytearray()
         """By series: whether a kept one may read it."""
 
@@ -316,9 +315,10 @@ class Censuses:
             is_wide = is_wide or len(census.instances) > NARROW_SERIES_MAX
         if is_wide:
             self._kept[need] = new
-            self._targets[need.target] += 1
+            of = world.policy.actions[need.kind].target
+            self._kept_on[of].setdefault(world.targets[of][need.target], []).append(need)
             for signal in world.signals_of(need.kind):
-                self._heed(world.series_about(signal, world.policy.actions[need.kind].target, need.target))
+                self._heed(world.series_about(signal, of, need.target))
         return new
 
     def _heed(self, series: list[int]) -> None:
@@ -335,32 +335,26 @@ class Censuses:
     def follow(self, touched: Touched) -> None:
         if not self._kept:
             return
-        world = self._observations.world
-        for of in TARGETS:
-            for slot in touched.left[of] + touched.joined[of]:
-                if (name := world.catalog.names(of)[slot]) in self._targets:
-                    for need in world.needs_on_all([(of, name)]):
-                        self._drop(need)
+        for of, kept in self._kept_on.items():
+            for slot in touched.left[of]:
+                for need in kept.pop(slot, ()):
+                    del self._kept[need]
+                    self._changed.pop(need, None)
         self.follow_instances([*touched.left["instance"], *touched.joined["instance"], *touched.reversioned])
 
     def follow_instances(self, slots: list[int]) -> None:
         """Takes instances that have come or gone, or have another version."""
-        world, catalog, kept = self._observations.world, self._observations.world.catalog, self._targets
-        for slot in slots if kept else ():
-            service, host = catalog.instance_services[slot], catalog.instance_hosts[slot]
-            if catalog.services[service] not in kept and catalog.hosts[host] not in kept:
+        world, services, hosts = self._observations.world, self._kept_on["service"], self._kept_on["host"]
+        catalog = world.catalog
+        for slot in slots if self._kept else ():
+            if catalog.instance_services[slot] not in services and not (
+                hosts and catalog.instance_hosts[slot] in hosts
+            ):
                 continue
             for signal, declared in world.policy.signals.items():
                 if declared.of == "instance":
                     self._heed([series := world.series[signal].item(slot)])
                     self.moved(series)
-
-    def _drop(self, need: Need) -> None:
-        if self._kept.pop(need, None) is not None:
-            self._changed.pop(need, None)
-            self._targets[need.target] -= 1
-            if not self._targets[need.target]:
-                del self._targets[need.target]
 
 
 def _versions(notices: Sequence[DeployNotice]) -> tuple[list[tuple[str, float]], bool]:
