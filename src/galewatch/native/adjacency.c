@@ -22,7 +22,9 @@ static int64_t prepare(Adjacency *table, uint64_t *pairs, int64_t count, const i
         if (keys) pairs[at] = (uint64_t)keys[item_of(pairs[at])] << 32 | (uint64_t)item_of(pairs[at]);
         if (key_of(pairs[at]) >= table->keys) return OUT_OF_RANGE;
     }
-    if (count > 2 || (count == 2 && pairs[0] > pairs[1])) qsort(pairs, (size_t)count, sizeof *pairs, compare_pairs);
+    int64_t sorted = 1;
+    while (sorted < count && pairs[sorted - 1] <= pairs[sorted]) sorted++;
+    if (sorted < count) qsort(pairs, (size_t)count, sizeof *pairs, compare_pairs);
     table->wanted = 0;
     for (int64_t at = 0; at < count; at++)
         table->wanted += !at || key_of(pairs[at]) != key_of(pairs[at - 1]) ? 4 + 2 * table->counts[key_of(pairs[at])] : 2;

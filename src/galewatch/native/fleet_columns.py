@@ -51,6 +51,10 @@ class Blobs:
         start = _WORD * self._spans[2 * slot]
         return self._arena[start : start + self._spans[2 * slot + 1]]
 
+    def mention(self, text: str) -> bool:
+        """It is False only if no blob holds the text."""
+        return text.encode() in self._arena
+
     def take(self, slots: Integers) -> list[str]:
         """Returns the texts of a column of names."""
         return [self[slot].decode() for slot in slots.tolist()]

@@ -56,6 +56,10 @@ int64_t map_find_live(const Map *map, int64_t service, int64_t id) {
     return slot;
 }
 
+int64_t map_find_live_by_text(const Map *map, int64_t service, const uint8_t *id, int64_t size) {
+    return map_find_live(map, service, (int64_t)hash_text((Text){id, size}));
+}
+
 // Gives a name to the `wanted` slot if that is blank, or else to the lowest blank one. Returns the slot.
 int64_t map_name(Map *map, int64_t service, int64_t host, int64_t id, int64_t wanted) {
     if (!map->blank_count) return NO_BLANK_SLOT;

@@ -24,7 +24,7 @@ _OUT_LENGTH_MIN = 1024
 
 _index = kernel("map_index", c_void_p)
 _find = kernel("map_find", c_void_p, c_int64, c_int64, c_int64, brief=True)
-_find_live = kernel("map_find_live", c_void_p, c_int64, c_int64, brief=True)
+_find_live = kernel("map_find_live_by_text", c_void_p, c_int64, c_char_p, c_int64, brief=True)
 _name = kernel("map_name", c_void_p, c_int64, c_int64, c_int64, c_int64, brief=True)
 _name_all = kernel("map_name_all", c_void_p, c_void_p, c_int64)
 _release = kernel("map_release", c_void_p, c_void_p, c_int64, brief=True)
@@ -145,7 +145,8 @@ class InstanceMap:
         return None if (slot := _find(self.address, service, host, hash_of(id_))) == _BLANK else slot
 
     def find_live(self, service: int, id_: str) -> int | None:
-        return None if (slot := _find_live(self.address, service, hash_of(id_))) == _BLANK else slot
+        slot = _find_live(self.address, service, encoded := id_.encode(), len(encoded))
+        return None if slot == _BLANK else slot
 
     def name(self, service: int, host: int, id_: str) -> int:
         """Gives a name that no slot has to the lowest blank slot, and returns that."""

@@ -186,6 +186,8 @@ static void follow_texts(Moves *moves) {
     const int64_t *given = joined_end + out[2] + out[3];
     bool has_ids = !(moves->request[1] & HAS_ONLY_HOSTS);
     moves->texts |= has_ids ? HAS_IDS : 0;
+    for (const int64_t *left = out + OUT_HEAD; has_ids && left < joined; left++)  // Python reads their ids next.
+        __builtin_prefetch(text_at(moves->ids, *left).start);
     for (int64_t at = 0; at < moves->request[2]; at++) {
         Text version = has_ids ? moves->given_versions[at] : (Text){NULL, 0};
         if (joined < joined_end && *joined == given[at]) {

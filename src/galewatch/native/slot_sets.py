@@ -52,6 +52,9 @@ class SlotSets:
     def set_of(self, slot: int) -> str:
         return self._names[self._number_of[slot]]
 
+    def sets_of(self, slots: Iterable[int]) -> list[str]:
+        return list(map(self._names.__getitem__, map(self._number_of.__getitem__, slots)))
+
     def members_of(self, name: str) -> Iterable[int]:
         return self._members[self._numbers.get(name, 0)]
 

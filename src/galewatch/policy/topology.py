@@ -549,8 +549,15 @@ class Topology(Mapping[str, Service]):
         catalog = self.catalog
         return owner if isinstance(owner, str) else catalog.services[catalog.instance_services[owner]]
 
+    def has_name(self, slot: int, service: str, name: str) -> bool:
+        """Whether the service in this slot has the name as an alias, or as an instance's id or alias."""
+        owner = self.aliases.of_services.owner_of.get(name)
+        if owner == service or (isinstance(owner, int) and self.catalog.instance_services[owner] == slot):
+            return True
+        return self.with_id(slot, name) is not None
+
     def instance_called(self, service: str, name: str) -> tuple[str | None, str | None]:
-        """What the two above say of one name: its host and its id."""
+        """What `service_aliases` and `instance_aliases` say of one name: its host and its id."""
         owners, service_slot = self.aliases.of_services, self.targets["service"][service]
         slot, owner = self.with_id(service_slot, name), owners.owner_of.get(name)
         if slot is None and isinstance(owner, int) and self.catalog.instance_services[owner] == service_slot:

@@ -1,7 +1,7 @@
 """Numbers the pools into which rules divide the fleet, and tells the counts which pool each target is in."""
 
 from array import array
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.rulebook.rule_tables import Grouping
@@ -27,10 +27,12 @@ class Pools:
             self.new.append((label, pool))
         return numbers[pool]
 
-    def columns(self, of: Target, slots: Iterable[int]) -> "array[int]":
+    def columns(self, of: Target, slots: Sequence[int]) -> "array[int]":
         """Returns these targets' pools for each of their sort's groupings by label, end to end."""
         labels = [grouping.label for grouping in self._groupings if grouping.of == of and grouping.label]
-        label_at = self._fleet.label_at
-        return array(
-            "i", [self.number(label, label_at(of, slot, label)) for label in labels for slot in slots]
-        )
+        numbers = array("i")
+        for label in labels:
+            pools = self._fleet.labels_at(of, slots, label)
+            known = {pool: self.number(label, pool) for pool in dict.fromkeys(pools)}
+            numbers.extend(map(known.__getitem__, pools))
+        return numbers

@@ -60,9 +60,10 @@ def _columns(topology: Topology, of: Target, slots: Numbers) -> TargetColumns:
         else:
             counts = topology.tenants_services.counts.take(slots)
             services = _as_column(2 * topology.tenants_services.of_all(slots))
-    owners = _as_column(topology.deciders(of)[0].take(slots))
+    numbers, places = np.unique(topology.deciders(of)[0].take(slots), return_inverse=True)
+    groups, owners = list(map(topology.groups.__getitem__, numbers.data)), _as_column(places)
     return TargetColumns(
-        of, _as_column(slots), names, details, topology.groups, owners, _as_column(counts), services, racks
+        of, _as_column(slots), names, details, groups, owners, _as_column(counts), services, racks
     )
 
 

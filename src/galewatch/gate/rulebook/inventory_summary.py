@@ -9,9 +9,9 @@ Nothing here is stored. A gate that starts summarizes its world again.
 
 from array import array
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cache
-from itertools import chain, compress, repeat
+from itertools import chain, compress, filterfalse, repeat
 from typing import NamedTuple, get_args
 
 import msgspec
@@ -39,6 +39,8 @@ from galewatch.policy.world import Need, Needs
 
 DEPENDENCY_DEPTH_MAX = 3
 SPARE_SLOTS = 256
+_SEARCHED_AT_ONCE_MIN = 5000
+"""For more targets, one search of all details for a label is quicker than a look at each one's."""
 _IMPLIED_LABELS = "id", "rack", "tenant", "group"
 _TRAIT_BITS = {
     "unlisted": fleet_columns.UNLISTED,
@@ -150,7 +152,9 @@ class FleetSummary:
         self._make_room(of, int(slots.max()))
         are_new = np.frombuffer(sort.columns.traits, np.uint8).take(slots) == 0
         new_slots, new_names = array("i", slots[are_new].tobytes()), list(compress(given.names, are_new.data))
-        owners = np.array([self._number_of_owner(group) for group in given.groups])
+        for group in filterfalse(self._owner_numbers.__contains__, given.groups):
+            self._number_of_owner(group)
+        owners = np.fromiter(map(self._owner_numbers.__getitem__, given.groups), np.int64)
         np.frombuffer(sort.owners, np.uint32)[slots] = owners.take(_numbers(given.owners))
         np.frombuffer(sort.columns.traits, np.uint8)[slots[are_new]] = PRESENT
         sort.details.put_all(array("i", given.slots), given.details)
@@ -296,6 +300,19 @@ class FleetSummary:
         """Returns the value of one of `labels_of`, or nothing if the target lacks it or has left."""
         slot = self.slot_of(of, target) if label else None
         return "" if slot is None else self.label_at(of, slot, label)
+
+    def labels_at(self, of: Target, slots: Sequence[int], label: str) -> list[str]:
+        """Returns `label_at` for each slot."""
+        sort = self._sorts[of]
+        if of == "host" and label == "rack":
+            return self._racks.sets_of(slots)
+        if (
+            len(slots) > _SEARCHED_AT_ONCE_MIN
+            and label not in _IMPLIED_LABELS
+            and not sort.details.mention(label)
+        ):
+            return [""] * len(slots)
+        return [self.label_at(of, slot, label) for slot in slots]
 
     def label_at(self, of: Target, slot: int, label: str) -> str:
         sort = self._sorts[of]

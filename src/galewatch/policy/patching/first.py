@@ -81,7 +81,7 @@ class FirstPatcher(Patcher):
                 for instance_slot, instance in enumerate(service.instances, start):
                     if instance.aliases:
                         aliases = dict.fromkeys(instance.aliases, instance.host)
-                        give_aliases(topology, instance_slot, aliases, touched)
+                        give_aliases(topology, service.id, instance_slot, aliases, touched)
                 for instance in service.instances:
                     touched.renamed[service.id, instance.id] = None
         if not topology.is_brief:

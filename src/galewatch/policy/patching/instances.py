@@ -38,7 +38,7 @@ def place_update(topology: Topology, slot: int, update: Update, flags: int, touc
             catalog.hosts[catalog.instance_hosts[each]] for each in known if topology.ranks[each] != BLANK
         }
         staying = {alias: host for alias, host in aliases.items() if host in hosts}
-        give_aliases(topology, update.service, staying, touched)
+        give_aliases(topology, update.service, update.service, staying, touched)
 
 
 def request_for_service(topology: Topology, slot: int, service: Service, flags: int) -> list[int]:
@@ -147,24 +147,29 @@ def follow_texts(
 ) -> list[int]:
     """Sets the ids, versions and aliases of instances that have been placed. `given` has the slots of those
     that are `listed`. Returns the instances that stay with another version."""
-    catalog, versions, held = topology.catalog, topology.instance_versions, topology.aliases.of_services.held
-    ids, newcomers, reversioned = catalog.instance_ids, set(joined), []
+    versions, held, ids = (
+        topology.instance_versions,
+        topology.aliases.of_services.held,
+        topology.catalog.instance_ids,
+    )
+    name, newcomers, reversioned = topology.catalog.services[service], set(joined), []
     for slot, instance in zip(given, listed, strict=False):
-        if slot in newcomers and not ids[slot]:
-            ids[slot] = instance.id
-        if versions[slot] != instance.version:
-            if slot not in newcomers:
-                touched.reversioned[slot] = versions[slot]
-                reversioned.append(slot)
-            versions[slot] = instance.version
+        if slot in newcomers:
+            if not ids.is_set(slot):
+                ids[slot] = instance.id
+            if instance.version is not None and not versions.is_set(slot):
+                versions[slot] = instance.version
+        elif (version := versions[slot]) != instance.version:
+            touched.reversioned[slot], versions[slot] = version, instance.version
+            reversioned.append(slot)
         if instance.aliases or slot in held:
-            give_aliases(topology, slot, dict.fromkeys(instance.aliases, instance.host), touched)
+            give_aliases(topology, name, slot, dict.fromkeys(instance.aliases, instance.host), touched)
     for slot in left:
         if slot in held:
-            give_aliases(topology, slot, {}, touched)
+            give_aliases(topology, name, slot, {}, touched)
     for slot in left + joined:
         if id_ := ids[slot]:
-            touched.renamed[catalog.services[service], id_] = None
+            touched.renamed[name, id_] = None
     return reversioned
 
 
@@ -188,16 +193,18 @@ def _recount(
     return recounted(census, changes)
 
 
-def give_aliases(topology: Topology, owner: str | int, aliases: dict[str, str], touched: Touched) -> None:
-    """The owner is a service's id, or an instance's slot."""
-    owners, service_of = topology.aliases.of_services, topology.service_owning
-    before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
-    service = service_of(owner)
-    for alias, old in before if owners.give(owner, aliases) else ():
+def give_aliases(
+    topology: Topology, service: str, owner: str | int, aliases: dict[str, str], touched: Touched
+) -> None:
+    """The owner is the service itself, or the slot of one of its instances."""
+    owners = topology.aliases.of_services
+    names = (*owners.held.get(owner, ()), *aliases)
+    former_owners = tuple(map(owners.owner_of.get, names))
+    for alias, old in zip(names, former_owners, strict=True) if owners.give(owner, aliases) else ():
         touched.renamed[service, alias] = None
         if isinstance(old, int):
             touched.old_aliases.setdefault(old, {})[alias] = None
-        if old is not None and old != owner and (loser := service_of(old)) != service:
+        if old is not None and old != owner and (loser := topology.service_owning(old)) != service:
             touched.renamed[loser, alias] = None
             touched.lost_aliases.append((loser, alias))
 

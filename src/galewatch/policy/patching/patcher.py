@@ -224,7 +224,7 @@ class Patcher:
         if service.rollout or slot in topology.rollouts:
             self._set_rollout(slot, service.rollout)
         if service.aliases or service.id in topology.aliases.of_services.held:
-            give_aliases(topology, service.id, service.aliases, self._touched)
+            give_aliases(topology, service.id, service.id, service.aliases, self._touched)
 
     def _update(self, update: Update) -> None:
         self._topology.moves.forget(slot := self._targets["service"][update.service])
