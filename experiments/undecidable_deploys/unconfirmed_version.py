@@ -6,9 +6,9 @@ It takes the options of `benchmarks/causes.py`, and runs that with the rule adde
 """
 
 from benchmarks import causes
-from galewatch.evidence.deploys import newcomers
-from galewatch.evidence.deploys.ledger import BLANK
+from galewatch.evidence.deploys.doubts import newcomers
 from galewatch.evidence.deploys.releases import changes, without_echoes
+from galewatch.evidence.deploys.storage.ledger import BLANK
 
 shipped_rule = newcomers.may_be_of_older_version
 

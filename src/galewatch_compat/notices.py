@@ -5,8 +5,6 @@ from typing import Any
 
 import msgspec
 
-from galewatch.evidence.deploys.histories import rollback_symptoms
-from galewatch.evidence.deploys.ledger import InstancePeriod, Lingering, Shown, VersionLedger, VersionRollout
 from galewatch.evidence.deploys.releases import (
     ANY_CONDITION,
     DeployNotice,
@@ -18,8 +16,16 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     longest,
 )
-from galewatch.evidence.deploys.timeline import UNREADY_S
+from galewatch.evidence.deploys.storage.histories import rollback_symptoms
+from galewatch.evidence.deploys.storage.ledger import (
+    InstancePeriod,
+    Lingering,
+    Shown,
+    VersionLedger,
+    VersionRollout,
+)
 from galewatch.evidence.deploys.traces import Stretch, Trace
+from galewatch.evidence.deploys.updates.timeline import UNREADY_S
 from galewatch.native.layouts import FIRING
 from galewatch.policy.world import World
 

@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys import deploys
-from galewatch.evidence.deploys.moves import Moves
+from galewatch.evidence.deploys.updates import deploys
+from galewatch.evidence.deploys.updates.moves import Moves
 from galewatch.evidence.event import Event
 from galewatch.policy.inventory import Patch
 from tests.evidence.stage import Stage, edited, fleet

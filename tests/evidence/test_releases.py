@@ -6,7 +6,7 @@ import math
 import pytest
 
 from galewatch.evidence.deploys.releases import DeployNotice, Release, Rollback, Verdict, current_release
-from galewatch.evidence.deploys.timeline import STINTS_MAX as NOTICES_MAX
+from galewatch.evidence.deploys.updates.timeline import STINTS_MAX as NOTICES_MAX
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import Origin, variant
 from tests.evidence.rationing import limit, neighbours

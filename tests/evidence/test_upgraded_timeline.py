@@ -5,9 +5,9 @@ import math
 import msgspec
 import pytest
 
-from galewatch.evidence.deploys.ledger import VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, History, current_release
-from galewatch.evidence.deploys.timeline import arranged
+from galewatch.evidence.deploys.storage.ledger import VersionLedger
+from galewatch.evidence.deploys.updates.timeline import arranged
 from galewatch_compat.notices import notices_from_0_6_0
 from tests.evidence.stage import START, Stage, fleet
 

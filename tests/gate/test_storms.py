@@ -5,7 +5,7 @@ import random
 import pytest
 
 from galewatch.evidence.allowance import Allowance
-from galewatch.evidence.deploys.unanimous import Review
+from galewatch.evidence.deploys.judging.unanimous import Review
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples

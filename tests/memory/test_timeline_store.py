@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import histories, packed_store
 from galewatch.evidence.deploys.releases import DeployNotice, Proof, Verdict, VersionFailure, Wait
+from galewatch.evidence.deploys.storage import histories, packed_store
 from galewatch.gate.gate import Gate
 from tests.memory.ageing import Ageing
 

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys import unlisted
+from galewatch.evidence.deploys.storage import unlisted
 from galewatch.evidence.event import Event
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer

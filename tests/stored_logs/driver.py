@@ -8,7 +8,8 @@ import msgspec
 
 from galewatch.capture import sections_in
 from galewatch.evidence import rations
-from galewatch.evidence.deploys import instance_periods, timeline, unlisted
+from galewatch.evidence.deploys.storage import instance_periods, unlisted
+from galewatch.evidence.deploys.updates import timeline
 from galewatch.gate.commons import hold_orders, incidents
 from galewatch.gate.commons.paging import listing, notices, pages
 from galewatch.gate.dealer import summarize_inventory

@@ -26,13 +26,13 @@ from galewatch.evidence.conditions import edits, labels, signal_changes
 from galewatch.evidence.conditions.conditions import ConditionReading, State
 from galewatch.evidence.conditions.signs_of_life import awaited_targets, surveyed_signs
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.census import Censuses
-from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.histories import Histories
-from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.moves import Moves
-from galewatch.evidence.deploys.rollouts import Rollouts, bears_on_versions
+from galewatch.evidence.deploys.storage.histories import Histories
+from galewatch.evidence.deploys.storage.holes import Hole
+from galewatch.evidence.deploys.updates import backlog
+from galewatch.evidence.deploys.updates.deploys import Deploys
+from galewatch.evidence.deploys.updates.moves import Moves
+from galewatch.evidence.deploys.updates.rollouts import Rollouts, bears_on_versions
 from galewatch.evidence.exporters import Exporters, tell_rows
 from galewatch.evidence.facts.absent import Absentees
 from galewatch.evidence.facts.book import FactBook
@@ -408,7 +408,7 @@ class Observations(Readings):
     ) -> bool:
         """Does what `follow` would, for a patch that has only moved one service's instances.
 
-        It returns False unless the move is calm (`deploys/moves.py`). The caller must then call `follow`.
+        It returns False unless the move is calm. The caller must then call `follow`.
         """
         if "instance" in self._stated_signals or "instance" in self._wanted_clear:
             return False

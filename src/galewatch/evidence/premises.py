@@ -16,7 +16,7 @@ from galewatch.evidence import clusters
 from galewatch.evidence.causes import Excuse
 from galewatch.evidence.conditions.labels import hides_a_variant
 from galewatch.evidence.deploys.census import Census, InstanceState
-from galewatch.evidence.deploys.look_back import error_dates
+from galewatch.evidence.deploys.judging.look_back import error_dates
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
     Release,

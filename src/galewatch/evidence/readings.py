@@ -17,8 +17,8 @@ from galewatch.evidence.conditions.conditions import (
 )
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.evidence.deploys.histories import Histories
 from galewatch.evidence.deploys.releases import DeployNotice
+from galewatch.evidence.deploys.storage.histories import Histories
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.native.library import Floats, Integers

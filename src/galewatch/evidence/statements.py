@@ -8,11 +8,11 @@ import numpy as np
 
 from galewatch.evidence.answers import FAILED, Answered, site_spoken_for
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.deploys import backlog
-from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice
+from galewatch.evidence.deploys.storage.holes import Hole
+from galewatch.evidence.deploys.storage.ledger import BLANK
+from galewatch.evidence.deploys.updates import backlog
+from galewatch.evidence.deploys.updates.deploys import Deploys
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.book import FactBook

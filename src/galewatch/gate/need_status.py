@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.conditions.conditions import CLEAR, State
-from galewatch.evidence.deploys.redeploys import Repeat
+from galewatch.evidence.deploys.doubts.redeploys import Repeat
 from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.premises import Symptoms
 from galewatch.gate.support import VoteTally

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from galewatch.evidence.clusters import Doubt, first_doubts
-from galewatch.evidence.deploys.losses import Loss
+from galewatch.evidence.deploys.doubts.losses import Loss
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.support import Mood, VoteTally
 from galewatch.policy.items import Item

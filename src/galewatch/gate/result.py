@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.causes import Culprit
-from galewatch.evidence.deploys.losses import Loss
+from galewatch.evidence.deploys.doubts.losses import Loss
 from galewatch.gate.decisions import Decided
 from galewatch.gate.state.incidents import FailureChanges
 from galewatch.gate.state.page_keys import Source

@@ -1,7 +1,7 @@
 // A row's past, by the dates of its samples: a few stretches in which they led one way and the state held.
 //
 // It knows of no deploy. So a notice that comes late can still ask how the row stood at its date, and gets
-// the same answer as one that came in time. evidence/deploys/verdicts.py asks.
+// the same answer as one that came in time. evidence/deploys/judging/verdicts.py asks.
 //
 // The newest stretches are exact. To make room, older ones are merged, which blurs them but never makes them
 // say anything false.

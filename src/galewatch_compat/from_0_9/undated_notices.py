@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from galewatch.evidence.deploys.holes import Hole, with_hole
+from galewatch.evidence.deploys.storage.holes import Hole, with_hole
 
 Plain = dict[str, Any]
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.unanimous import Review
+from galewatch.evidence.deploys.judging.unanimous import Review
+from galewatch.evidence.deploys.updates.deploys import Deploys
 from galewatch.gate.shard.watches import NeedWatch
 from tests.evidence.rationing import limit
 from tests.gate.pods import ROLLBACK, Web

@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import holes, timeline
 from galewatch.evidence.deploys.releases import UNKNOWN
+from galewatch.evidence.deploys.storage import holes
+from galewatch.evidence.deploys.updates import timeline
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts import early
 from galewatch.evidence.frames.frame import pack_frame

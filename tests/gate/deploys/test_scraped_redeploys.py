@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import timeline
+from galewatch.evidence.deploys.updates import timeline
 from galewatch.evidence.event import Event
 from tests.gate.pods import Web
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.ledger import BLANK
-from galewatch.evidence.deploys.unanimous import Review
+from galewatch.evidence.deploys.judging.unanimous import Review
+from galewatch.evidence.deploys.storage.ledger import BLANK
+from galewatch.evidence.deploys.updates.deploys import Deploys
 from tests.evidence import histories
 from tests.gate.rig import Rig
 

@@ -9,9 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import LATE_S
-from galewatch.evidence.deploys import deploys, instance_periods, moves, unanimous
-from galewatch.evidence.deploys.unanimous import Review, unanimous_verdict
-from galewatch.evidence.deploys.verdicts import VersionJudge
+from galewatch.evidence.deploys.judging import unanimous
+from galewatch.evidence.deploys.judging.unanimous import Review, unanimous_verdict
+from galewatch.evidence.deploys.judging.verdicts import VersionJudge
+from galewatch.evidence.deploys.storage import instance_periods
+from galewatch.evidence.deploys.updates import deploys, moves
 from galewatch.policy.inventory import Patch
 from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, Fold, outcome
 from tests.gate.pods import Web, pods

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import unlisted
-from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.releases import current_release
+from galewatch.evidence.deploys.storage import unlisted
+from galewatch.evidence.deploys.storage.ledger import KEPT_S
 from galewatch.evidence.deploys.traces import TraceStanding, continued, traces_of, word_of
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records

@@ -7,8 +7,8 @@ import msgspec
 
 from galewatch.evidence import rations
 from galewatch.evidence.causes import Culprit
-from galewatch.evidence.deploys.histories import Histories
-from galewatch.evidence.deploys.unlisted import Unlisted
+from galewatch.evidence.deploys.storage.histories import Histories
+from galewatch.evidence.deploys.storage.unlisted import Unlisted
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts.absent import Absentees
 from galewatch.evidence.facts.early import WaitingRoom

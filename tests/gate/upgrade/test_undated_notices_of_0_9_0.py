@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.releases import DeployNotice, Verdict, current_release
-from galewatch.evidence.deploys.timeline import arranged
+from galewatch.evidence.deploys.storage.ledger import BLANK
+from galewatch.evidence.deploys.updates.timeline import arranged
 from galewatch.evidence.stored.observed import Observed
 from galewatch_compat.from_0_9.undated_notices import make_holes_of_undated_notices
 

@@ -14,7 +14,7 @@ from itertools import groupby
 
 import msgspec
 
-from galewatch.evidence.deploys.holes import Hole
+from galewatch.evidence.deploys.storage.holes import Hole
 from galewatch.evidence.facts.facts import (
     VARIANTS_MAX,
     Fact,

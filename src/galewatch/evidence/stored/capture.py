@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
-from galewatch.evidence.deploys.ledger import VersionLedger
-from galewatch.evidence.deploys.packed_store import PackedStore
 from galewatch.evidence.deploys.releases import History
+from galewatch.evidence.deploys.storage.ledger import VersionLedger
+from galewatch.evidence.deploys.storage.packed_store import PackedStore
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
 from galewatch.native.frozen import FrozenTable, Scratch

@@ -7,10 +7,10 @@ import msgspec
 from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import StoredTable
-from galewatch.evidence.deploys.ledger import VersionLedger
-from galewatch.evidence.deploys.ledgers import CalmMoves
 from galewatch.evidence.deploys.releases import DeployNotice
-from galewatch.evidence.deploys.unlisted import Gap, Newcomer
+from galewatch.evidence.deploys.storage.ledger import VersionLedger
+from galewatch.evidence.deploys.storage.ledgers import CalmMoves
+from galewatch.evidence.deploys.storage.unlisted import Gap, Newcomer
 from galewatch.evidence.facts.absent import Absent
 from galewatch.evidence.facts.early import Awaited, Dropped, partition_of_key
 from galewatch.evidence.facts.facts import Facts

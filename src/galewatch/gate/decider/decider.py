@@ -8,7 +8,7 @@ from functools import partial
 
 import msgspec
 
-from galewatch.evidence.deploys.losses import Loss
+from galewatch.evidence.deploys.doubts.losses import Loss
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import lockstep, records
 from galewatch.gate.decider import edits

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.evidence.deploys.redeploys import Repeat
+from galewatch.evidence.deploys.doubts.redeploys import Repeat
 from galewatch.gate.decider.context import Component
 from galewatch.gate.need_status import NeedStatus
 from galewatch.policy.world import target_key

@@ -5,8 +5,8 @@ from functools import lru_cache
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Standard
+from galewatch.evidence.deploys.storage.histories import rollback_standards
 from galewatch.evidence.premises import AGENT, Standing, Turn
 from galewatch.gate.decider.target_state import UNTOUCHED, OutcomeCheck, TargetState
 from galewatch.gate.state.controls import Controls

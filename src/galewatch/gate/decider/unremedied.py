@@ -13,7 +13,7 @@ import math
 
 import msgspec
 
-from galewatch.evidence.deploys.look_back import look_back_s
+from galewatch.evidence.deploys.judging.look_back import look_back_s
 from galewatch.evidence.deploys.releases import UNKNOWN, History, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.decider.cases import Blocked, Case, Dismissed, Open

@@ -13,7 +13,7 @@ from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.conditions.labels import RECOVERED_MAX
 from galewatch.evidence.conditions.silence import LONG_AGO
-from galewatch.evidence.deploys import redeploys
+from galewatch.evidence.deploys.doubts import redeploys
 from galewatch.evidence.items import ItemIdentity, Items
 from galewatch.evidence.premises import Premises, Symptoms
 from galewatch.gate.need_status import AWAY_S_MAX, QUIET, NeedStatus, SuccessorInstance

@@ -16,7 +16,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import UNKNOWN
-from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys.updates import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.need_status import QUIET, NeedStatus, Persistence

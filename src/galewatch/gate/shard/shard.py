@@ -16,9 +16,10 @@ import numpy as np
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.conditions import silence
-from galewatch.evidence.deploys import backlog, redeploys, scrapes
-from galewatch.evidence.deploys.losses import losses, subject_of
+from galewatch.evidence.deploys.doubts import redeploys, scrapes
+from galewatch.evidence.deploys.doubts.losses import losses, subject_of
 from galewatch.evidence.deploys.releases import is_mere_repeat
+from galewatch.evidence.deploys.updates import backlog
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples

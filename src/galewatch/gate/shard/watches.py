@@ -18,8 +18,8 @@ from msgspec.structs import replace
 from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.conditions.silence import LONG_AGO
-from galewatch.evidence.deploys import newcomers, redeploys, scrapes
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
+from galewatch.evidence.deploys.doubts import newcomers, redeploys, scrapes
 from galewatch.evidence.deploys.releases import without_proofs
 from galewatch.evidence.items import Items
 from galewatch.evidence.observations import Observations

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys.ledger import VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, bounded, changes
+from galewatch.evidence.deploys.storage.ledger import VersionLedger
 from galewatch.evidence.observations import Observations
 from galewatch.native import marks
 from galewatch.native.library import Floats, Integers

@@ -11,7 +11,7 @@ import math
 
 import numpy as np
 
-from galewatch.evidence.deploys.histories import rollback_symptoms
+from galewatch.evidence.deploys.storage.histories import rollback_symptoms
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.observations import Observations

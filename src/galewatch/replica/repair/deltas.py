@@ -16,8 +16,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from galewatch.evidence.deploys.ledger import BLANK, VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice
+from galewatch.evidence.deploys.storage.ledger import BLANK, VersionLedger
 from galewatch.evidence.facts.early import spellings
 from galewatch.evidence.facts.facts import Facts, Statement
 from galewatch.evidence.frames.frame import Detail, Frame

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence import premises
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys.updates import backlog
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Standing

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from galewatch.evidence.deploys.losses import Loss
+from galewatch.evidence.deploys.doubts.losses import Loss
 from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.news import SilenceNews
 from galewatch.gate.rulebook import series_pages

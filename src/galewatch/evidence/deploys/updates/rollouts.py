@@ -15,18 +15,6 @@ from msgspec.structs import replace
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, ConditionReading
 from galewatch.evidence.deploys.census import listing, presumed_census
-from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.ledger import (
-    BLANK,
-    KEPT_S,
-    NO_ROLLOUT,
-    Lingering,
-    ResidualErrors,
-    Shown,
-    VersionLedger,
-    last_few,
-)
-from galewatch.evidence.deploys.moves import Moves
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
     History,
@@ -37,9 +25,21 @@ from galewatch.evidence.deploys.releases import (
     longest,
     version_at,
 )
-from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
+from galewatch.evidence.deploys.storage.ledger import (
+    BLANK,
+    KEPT_S,
+    NO_ROLLOUT,
+    Lingering,
+    ResidualErrors,
+    Shown,
+    VersionLedger,
+    last_few,
+)
+from galewatch.evidence.deploys.storage.unasked import after_relabelling
 from galewatch.evidence.deploys.traces import LATE_S, Trace
-from galewatch.evidence.deploys.unasked import after_relabelling
+from galewatch.evidence.deploys.updates.deploys import Deploys
+from galewatch.evidence.deploys.updates.moves import Moves
+from galewatch.evidence.deploys.updates.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import ConditionTable

@@ -10,17 +10,6 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, read_departures_alike
-from galewatch.evidence.deploys.ledger import (
-    BLANK,
-    InstancePeriod,
-    Lingering,
-    ResidualErrors,
-    VersionLedger,
-    VersionRollout,
-)
-from galewatch.evidence.deploys.ledgers import Ledgers
-from galewatch.evidence.deploys.packed_store import PackedStore
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
     Headcount,
@@ -33,8 +22,19 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     longest,
 )
-from galewatch.evidence.deploys.unasked import Unasked
-from galewatch.evidence.deploys.unlisted import Unlisted
+from galewatch.evidence.deploys.storage.instance_periods import InstanceHistoryReader, read_departures_alike
+from galewatch.evidence.deploys.storage.ledger import (
+    BLANK,
+    InstancePeriod,
+    Lingering,
+    ResidualErrors,
+    VersionLedger,
+    VersionRollout,
+)
+from galewatch.evidence.deploys.storage.ledgers import Ledgers
+from galewatch.evidence.deploys.storage.packed_store import PackedStore
+from galewatch.evidence.deploys.storage.unasked import Unasked
+from galewatch.evidence.deploys.storage.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.policy.partitions import partition_of

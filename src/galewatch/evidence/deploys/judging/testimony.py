@@ -14,10 +14,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys.instance_periods import WHOLE_SERVICE, all_traces, first_heard
-from galewatch.evidence.deploys.ledger import InstancePeriod, VersionLedger
-from galewatch.evidence.deploys.look_back import look_back_s, metered_since, without_residual_errors
+from galewatch.evidence.deploys.judging.look_back import look_back_s, metered_since, without_residual_errors
 from galewatch.evidence.deploys.releases import positions_after_reset
+from galewatch.evidence.deploys.storage.instance_periods import WHOLE_SERVICE, all_traces, first_heard
+from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.traces import (
     DROPPED,
     LATE_S,

@@ -11,8 +11,8 @@ from itertools import takewhile
 import numpy as np
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.ledger import BLANK, InstancePeriod
 from galewatch.evidence.deploys.releases import changes, without_echoes
+from galewatch.evidence.deploys.storage.ledger import BLANK, InstancePeriod
 from galewatch.evidence.deploys.traces import Stretch, traces_of
 from galewatch.evidence.premises import Premises, Symptoms
 from galewatch.native.layouts import FIRING

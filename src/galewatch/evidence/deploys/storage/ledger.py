@@ -13,8 +13,8 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.releases import ANY_CONDITION, Waits
+from galewatch.evidence.deploys.storage.holes import Hole
 from galewatch.evidence.deploys.traces import Trace
 from galewatch.evidence.retraction import Retraction
 

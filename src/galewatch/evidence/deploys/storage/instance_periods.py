@@ -12,8 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.tables import Tables, conditions_by_signal, needs_trace, rules_for
-from galewatch.evidence.deploys.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.releases import Shares, bounded
+from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.traces import Trace, traces_at, traces_in
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.parting import Parting

@@ -8,9 +8,9 @@ import math
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.deploys import URGENTLY
-from galewatch.evidence.deploys.ledger import BLANK, KEPT_S
 from galewatch.evidence.deploys.releases import History, changes, is_mere_repeat
+from galewatch.evidence.deploys.storage.ledger import BLANK, KEPT_S
+from galewatch.evidence.deploys.updates.deploys import URGENTLY
 from galewatch.evidence.readings import Readings
 from galewatch.policy.world import Need
 

@@ -15,8 +15,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.deploys import Deploys, is_closed, is_settled
-from galewatch.evidence.deploys.ledger import (
+from galewatch.evidence.deploys.releases import History, bounded, resets
+from galewatch.evidence.deploys.storage.ledger import (
     BLANK,
     EMPTY,
     KEPT_S,
@@ -24,9 +24,9 @@ from galewatch.evidence.deploys.ledger import (
     InstancePeriod,
     VersionLedger,
 )
-from galewatch.evidence.deploys.ledgers import NO_MOVES
-from galewatch.evidence.deploys.releases import History, bounded, resets
+from galewatch.evidence.deploys.storage.ledgers import NO_MOVES
 from galewatch.evidence.deploys.traces import LATE_S, Trace
+from galewatch.evidence.deploys.updates.deploys import Deploys, is_closed, is_settled
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import ConditionTable
 from galewatch.policy.topology import Census

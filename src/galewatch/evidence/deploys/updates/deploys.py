@@ -12,18 +12,8 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing, presumed_census
-from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
-from galewatch.evidence.deploys.holes import Hole, with_hole
-from galewatch.evidence.deploys.ledger import (
-    BLANK,
-    EMPTY,
-    KEPT_S,
-    RULE_WINDOW_S,
-    ResidualErrors,
-    VersionLedger,
-)
+from galewatch.evidence.deploys.judging.unanimous import Review
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
     History,
@@ -34,8 +24,18 @@ from galewatch.evidence.deploys.releases import (
     is_mere_repeat,
     resets,
 )
+from galewatch.evidence.deploys.storage.histories import longest_window_s, rollback_symptoms
+from galewatch.evidence.deploys.storage.holes import Hole, with_hole
+from galewatch.evidence.deploys.storage.ledger import (
+    BLANK,
+    EMPTY,
+    KEPT_S,
+    RULE_WINDOW_S,
+    ResidualErrors,
+    VersionLedger,
+)
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_at
-from galewatch.evidence.deploys.unanimous import Review
+from galewatch.evidence.deploys.updates import repeats, timeline
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.readings import Readings

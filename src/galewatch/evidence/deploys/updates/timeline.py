@@ -11,8 +11,6 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys import holes
-from galewatch.evidence.deploys.ledger import NO_ROLLOUT, Shown, VersionLedger, VersionRollout
 from galewatch.evidence.deploys.releases import (
     INVENTORY_LAG_S_MAX,
     DeployNotice,
@@ -23,6 +21,8 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     longest,
 )
+from galewatch.evidence.deploys.storage import holes
+from galewatch.evidence.deploys.storage.ledger import NO_ROLLOUT, Shown, VersionLedger, VersionRollout
 from galewatch.evidence.deploys.traces import LATE_S
 from galewatch.policy.topology import Census
 

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.strictness import ALL_LEADS, Blur, blur_between
 from galewatch.evidence.conditions.tables import Tables, rules_for
-from galewatch.evidence.deploys.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, History, Shares, VersionFailure
+from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.traces import Trace, traces_at
 from galewatch.policy.schema import Policy
 

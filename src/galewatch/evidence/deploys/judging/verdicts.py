@@ -14,9 +14,8 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys.histories import longest_window_s
-from galewatch.evidence.deploys.instance_periods import all_traces
-from galewatch.evidence.deploys.ledger import InstancePeriod, VersionLedger
+from galewatch.evidence.deploys.judging.speakers import Speakers
+from galewatch.evidence.deploys.judging.testimony import LONG_AGO, ServiceInstances
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
     DeployNotice,
@@ -26,8 +25,9 @@ from galewatch.evidence.deploys.releases import (
     VersionFailure,
     failures,
 )
-from galewatch.evidence.deploys.speakers import Speakers
-from galewatch.evidence.deploys.testimony import LONG_AGO, ServiceInstances
+from galewatch.evidence.deploys.storage.histories import longest_window_s
+from galewatch.evidence.deploys.storage.instance_periods import all_traces
+from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.traces import LATE_S, USUAL_SCRAPE_S, SeriesHealth, Trace, TraceStanding
 from galewatch.evidence.readings import Readings
 

@@ -14,8 +14,8 @@ from collections.abc import Iterator, MutableMapping
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.ledger import BLANK, KEPT_S, InstancePeriod, VersionLedger
-from galewatch.evidence.deploys.packed_store import PackedStore
+from galewatch.evidence.deploys.storage.ledger import BLANK, KEPT_S, InstancePeriod, VersionLedger
+from galewatch.evidence.deploys.storage.packed_store import PackedStore
 
 _decode_ledger = msgspec.msgpack.Decoder(VersionLedger).decode
 _decode_periods = msgspec.msgpack.Decoder(list[InstancePeriod]).decode

@@ -12,10 +12,10 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys import timeline
-from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, History, Shares, Verdict, is_mere_repeat
+from galewatch.evidence.deploys.storage.ledger import BLANK, NO_ROLLOUT, VersionLedger
 from galewatch.evidence.deploys.traces import Trace, traces_of
+from galewatch.evidence.deploys.updates import timeline
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
 

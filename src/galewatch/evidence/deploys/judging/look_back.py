@@ -9,7 +9,7 @@ import numpy as np
 
 from galewatch.evidence.conditions.tables import METER
 from galewatch.evidence.deploys.census import Census, InstanceState, listing
-from galewatch.evidence.deploys.metered import errors_since
+from galewatch.evidence.deploys.judging.metered import errors_since
 from galewatch.evidence.deploys.traces import SeriesHealth, Trace, TraceStanding, traces_at
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import CLEAR

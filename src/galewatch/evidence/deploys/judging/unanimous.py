@@ -9,11 +9,11 @@ import math
 from collections.abc import Sequence
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys.instance_periods import first_sample
-from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.judging.verdicts import VersionJudge
 from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice, Headcount, Verdict, bounded, has_proofs
+from galewatch.evidence.deploys.storage.instance_periods import first_sample
+from galewatch.evidence.deploys.storage.ledger import VersionLedger
 from galewatch.evidence.deploys.traces import Trace, TraceStanding, awaited_until, traces_at, word_of
-from galewatch.evidence.deploys.verdicts import VersionJudge
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import Rule
 

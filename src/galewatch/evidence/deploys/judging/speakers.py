@@ -11,10 +11,10 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.instance_periods import all_traces
-from galewatch.evidence.deploys.ledger import KEPT_S, InstancePeriod
+from galewatch.evidence.deploys.judging.testimony import ServiceInstances, Testimony, last_heard
 from galewatch.evidence.deploys.releases import DeployNotice
-from galewatch.evidence.deploys.testimony import ServiceInstances, Testimony, last_heard
+from galewatch.evidence.deploys.storage.instance_periods import all_traces
+from galewatch.evidence.deploys.storage.ledger import KEPT_S, InstancePeriod
 from galewatch.evidence.deploys.traces import LATE_S, MOMENT_S, USUAL_SCRAPE_S, TraceStanding
 from galewatch.native.layouts import FORGOTTEN, MIXED
 

@@ -15,7 +15,7 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.ledger import KEPT_S
+from galewatch.evidence.deploys.storage.ledger import KEPT_S
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in, unknown_until_a_run, unread
 from galewatch.evidence.facts.early import NAME_CHARACTERS_MAX
 from galewatch.evidence.frames.samples import Samples

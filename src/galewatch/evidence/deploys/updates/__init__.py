@@ -1,0 +1,1 @@
+"""Takes notices, patches, late samples and retractions to the services' timelines and ledgers."""
