@@ -70,7 +70,10 @@ class FrameCache:
     # Fetching
 
     async def _held(self, index: int) -> Held | None:
-        """Returns None if the entry has not come within a moment."""
+        """Returns None if the entry has not come within a moment. The fetch of an earlier entry may be about
+        to bring it, since a reader skips the entries that are no frames."""
+        if index not in self._fetches and (earlier := self._fetches.get(self._store.gap_around(index))):
+            await asyncio.shield(earlier)
         if held := self._store.covering(index) or await asyncio.shield(self._fetch(index)):
             following = held.chunk.last_index + 1
             if not self._store.covering(following):

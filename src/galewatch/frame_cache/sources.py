@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from operator import attrgetter
 from typing import Generic, TypeVar
@@ -37,15 +38,22 @@ def parent_of(machine: Machine, machines: Sequence[Machine]) -> Machine | None:
 
 
 async def chunk_from_log(log_client: LogClient, index: int, wait_s: float) -> Chunk | None:
-    """Returns None if the entry is not committed within that time."""
-    if not (entries := await log_client.entries(index, wait_s, passes.READ_BYTES_MAX)):
-        return None
+    """Reads on until it has a frame, or that time is up. It returns None if it has no entry at all by then."""
+    deadline, last_index, frames = time.monotonic() + wait_s, index - 1, list[Entry]()
+    while entries := await log_client.entries(last_index + 1, max(0, wait_s), passes.READ_BYTES_MAX):
+        last_index, frames, wait_s = entries[-1].index, _frames_among(entries), deadline - time.monotonic()
+        if frames or wait_s <= 0:
+            break
+    return Chunk(index, last_index, frames) if last_index >= index else None
+
+
+def _frames_among(entries: list[Entry]) -> list[Entry]:
     frames = []
     for entry in entries:
         if entry.kind is Kind.EVENTS and entry.count:
             with contextlib.suppress(msgspec.DecodeError):  # No plan names it, since gates fail on it first.
                 frames.append(Frame(entry).only_columns())
-    return Chunk(index, entries[-1].index, frames)
+    return frames
 
 
 def opened(frames: list[Entry]) -> bytes:

@@ -47,6 +47,12 @@ class ChunkStore:
         place = bisect_right(self._by_index, index, key=_first_index)
         return held if place and (held := self._by_index[place - 1]).chunk.last_index >= index else None
 
+    def gap_around(self, index: int) -> int:
+        """Returns the index after the last chunk before this one, or 0 if there is none or it is covered."""
+        place = bisect_right(self._by_index, index, key=_first_index)
+        following = self._by_index[place - 1].chunk.last_index + 1 if place else 0
+        return following if following <= index else 0
+
     def add(self, chunk: Chunk, now: float) -> Held:
         held = Held(
             chunk, now, sum(len(frame.payload) + OPENED_ROW_BYTES * frame.count for frame in chunk.frames)

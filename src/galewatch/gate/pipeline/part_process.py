@@ -48,9 +48,13 @@ class _DealersTransport:
     def __init__(self, plumbing: Plumbing, fleet_series: int) -> None:
         self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages(fleet_series)
         self._peers.on_greeting = self._bring_up
+        self._last: tuple[object, bytes] = None, encode(None)
 
     def send(self, to: Address, message: Any) -> None:
-        self._peers.send(to, content := encode(message))
+        """All deciders get the same batch, one after another."""
+        if message is not self._last[0]:
+            self._last = message, encode(message)
+        self._peers.send(to, content := self._last[1])
         if to.role == "shard":
             self.sent.add(to, content)
 
