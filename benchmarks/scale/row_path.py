@@ -86,7 +86,7 @@ def main(scale: float, lag: list[float], shards: int, rounds: int) -> None:
     use_huge_pages()  # As the product does.
     keep_freed_blocks()
     inventory = msgspec.json.decode(msgspec.json.encode(Fleet(scale, 1, 0.25).inventory()), type=Inventory)
-    world, patches = World.of(parse_policy(default_policy_text()), inventory), churn(inventory, False)
+    world, patches = World.of(parse_policy(default_policy_text()), inventory), churn(inventory, as_pods=False, as_benched=False)
     cutter = Cutter(world, ByPartition(dict(enumerate(shares_of(shards)))))
     planner = RowPlanner(cutter, sends_frames=False)
     picker = RowPicker(planner.opening(0))
