@@ -17,10 +17,12 @@ import msgspec
 import numpy as np
 
 from benchmarks.scale.patch_rate import PATCHES_PER_ROUND, ROUND_S, churn
-from galewatch.evidence.frames.frame import Detail, Rows, pack_frame
+from galewatch.evidence.frames.frame import Detail, Frame, Rows, pack_frame
+from galewatch.evidence.frames.listed_rows import StatedSeries
 from galewatch.evidence.frames.opened import OpenedRun
 from galewatch.evidence.frames.picking import RowPicker
 from galewatch.evidence.frames.planning import RowPlanner
+from galewatch.frame_cache.sources import opened
 from galewatch.gate.dealer.transport import shares_of
 from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.native.arenas import keep_freed_blocks, use_huge_pages
@@ -38,7 +40,8 @@ SIGNALS = "error_rate", "latency_ms"
 
 
 class Traffic:
-    def __init__(self, world: World, lag_s: float) -> None:
+    def __init__(self, world: World, lag_s: float, lists_rows: bool) -> None:
+        self._lists_rows, self.packing_s = lists_rows, 0.0
         self._world, self._random, self._indexes, self._position = (
             world,
             np.random.default_rng(1),
@@ -62,6 +65,7 @@ class Traffic:
 
     def _frame(self, joined: np.ndarray, left: np.ndarray) -> Entry:
         random, world = self._random, self._world
+        stated = StatedSeries(world.catalog, world.policy.signals) if self._lists_rows else None
         series, rows = random.choice(self._steady, FRAME_ROWS), iter(random.permutation(FRAME_ROWS).tolist())
         details = [Detail(next(rows), f"HTTP 503 from pool {n}") for n in range(int(TEXT_SHARE * FRAME_ROWS))]
         for slot in self._some(joined):
@@ -76,17 +80,22 @@ class Traffic:
             1e9 + random.integers(0, 200, FRAME_ROWS) / 1e3,
             random.integers(0, 9999, FRAME_ROWS) / 1e4,
         )
-        payload = pack_frame([Rows(series, ts, value, details, world.catalog.version - 1)])
+        self.packing_s -= time.thread_time()
+        payload = pack_frame([Rows(series, ts, value, details, world.catalog.version - 1, stated=stated)])
+        self.packing_s += time.thread_time()
         first, self._position = self._position, self._position + FRAME_ROWS
         batches = [FrameBatch(FRAME_ROWS)]
         return Entry(next(self._indexes), 1, first, FRAME_ROWS, 1e9, 0, Kind.EVENTS, batches, [], payload)
 
 
-def main(scale: float, lag: list[float], shards: int, rounds: int) -> None:
+def main(scale: float, lag: list[float], shards: int, rounds: int, no_lists: bool) -> None:
     use_huge_pages()  # As the product does.
     keep_freed_blocks()
     inventory = msgspec.json.decode(msgspec.json.encode(Fleet(scale, 1, 0.25).inventory()), type=Inventory)
-    world, patches = World.of(parse_policy(default_policy_text()), inventory), churn(inventory, as_pods=False, as_benched=False)
+    world, patches = (
+        World.of(parse_policy(default_policy_text()), inventory),
+        churn(inventory, as_pods=False, as_benched=False),
+    )
     cutter = Cutter(world, ByPartition(dict(enumerate(shares_of(shards)))))
     planner = RowPlanner(cutter, sends_frames=False)
     picker = RowPicker(planner.opening(0))
@@ -109,17 +118,20 @@ def main(scale: float, lag: list[float], shards: int, rounds: int) -> None:
         return plans[0], sum(len(msgspec.msgpack.encode(plan)) for plan in plans.values())
 
     for lag_s in lag:
-        traffic, spent_s, stored, sent = Traffic(world, lag_s), Counter(), 0, 0
+        traffic, spent_s, stored, sent = Traffic(world, lag_s, not no_lists), Counter(), 0, 0
         for _ in range(int(lag_s / ROUND_S) + 1):
             patch(traffic)
         picker.pick(plan(OpenedRun.read([]))[0])
         for _ in range(rounds):
-            run = timed("opening (cache, dealer, feeder)", OpenedRun.read, entries := traffic.round())
+            run = timed("reading (dealer, feeder)", OpenedRun.read, entries := traffic.round())
             own, size = timed("planning (dealer, feeder)", plan, run)
-            own.frames.append(run.content)
+            own.frames.append(
+                timed("opening (cache)", opened, [Frame(entry).only_columns() for entry in entries])
+            )
             timed(f"picking (each of {shards} shards)", picker.pick, own)
             stored, sent = stored + sum(len(entry.payload) for entry in entries), sent + size
             patch(traffic)
+        spent_s["packing (a gateway)"] = traffic.packing_s
         events = rounds * FRAMES * FRAME_ROWS
         print(f"At a lag of {lag_s:g} s, frames have {stored / events:.1f} bytes an event,", end=" ")
         print(f"and all plans together {sent / events:.2f}.")
@@ -134,4 +146,5 @@ if __name__ == "__main__":
     parser.add_argument("--lag", type=float, nargs="+", default=[0.3, 10])
     parser.add_argument("--shards", type=int, default=12)
     parser.add_argument("--rounds", type=int, default=50)
+    parser.add_argument("--no-lists", action="store_true", help="as when most rows have pods")
     main(**vars(parser.parse_args()))

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import Malformed
-from galewatch.evidence.event import NO_HOST, NO_INSTANCE
+from galewatch.evidence.event import NO_HOST, NO_INSTANCE, Event
 from galewatch.evidence.frames import frame as frames
-from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames import listed_rows, provenance
 from galewatch.evidence.frames.dealing import route_rows
 from galewatch.evidence.frames.frame import Detail, Frame, Rows, pack_frame
 from galewatch.evidence.frames.opened import OpenedRun, frames_in, gathered
@@ -25,12 +25,13 @@ from galewatch.native.planes import Packed
 from galewatch.policy.inventory import Instance, Patch, Removed, Service
 from galewatch.policy.slices.audience import ByGroup, ByPartition
 from galewatch.policy.slices.cutter import Cutter
+from tests.policy.test_naming import entry_of, index_of
 from tests.policy.test_topology import founded
 
 CONSUMERS = range(3)
 
 
-def random_batch(world, rng):
+def random_batch(world, rng, stated=None):
     """It has rows of any named series and of none, numbers that pack badly, and every optional column."""
     count, named = int(rng.integers(1, 400)), np.concatenate(list(world.catalog.named_series()))
     series = rng.choice(named, count) * (rng.random(count) < 0.95)
@@ -58,6 +59,7 @@ def random_batch(world, rng):
         pods=None if pods is None else pods * is_of_instance,
         kinships=column(7, provenance.LABELLED | 7, provenance.COUNTED),
         targets=column(9, 9 | IS_UP),
+        stated=stated,
     )
 
 
@@ -80,9 +82,11 @@ def contents(run):
     return [column.tobytes() for column in columns], words, list(map(run.time_at, run.positions.tolist()))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(24))
 def test_picked_rows_are_the_routed_rows(seed, monkeypatch):
+    """Most frames list their rows. With the first seeds no service ever changes its kind of instances."""
     monkeypatch.setattr(pick, "_CELL_BITS", [15, 4][seed % 2])
+    monkeypatch.setattr(listed_rows, "LISTED_ANYWAY", 600)
     rng, draw, world = np.random.default_rng(seed), random.Random(seed), founded(30)
     by_group = ByGroup({consumer: world.groups[consumer::3] for consumer in CONSUMERS})
     cutter = Cutter(world, by_group if seed % 3 else ByPartition(dict(enumerate(shares_of(3)))))
@@ -90,14 +94,17 @@ def test_picked_rows_are_the_routed_rows(seed, monkeypatch):
     pickers = [RowPicker(planner.opening(consumer)) for consumer in CONSUMERS]
     hosts, tenant, met = list(world.targets["host"]), next(iter(world.targets["tenant"])), 0
     for _ in range(15):
-        batches = [[random_batch(world, rng) for _ in range(draw.randint(1, 3))] for _ in range(3)]
+        stated = listed_rows.StatedSeries(world.catalog, world.policy.signals)
+        batches = [[random_batch(world, rng, stated) for _ in range(draw.randint(1, 3))] for _ in range(3)]
         for name in (f"s{number}" for number in draw.sample(range(9), draw.choice([0, 3]))):
             pods = tuple(
                 Instance(f"p{number}", draw.choice(hosts[:7])) for number in range(draw.randint(1, 3))
             )
             places = tuple(dict.fromkeys(pod.host for pod in pods))
             moved = Service(name, draw.choice(world.groups), tenant, places, "v1")
-            patch = Patch(services=[draw.choice([moved, replace(moved, instances=pods)])])
+            patch = Patch(
+                services=[draw.choice([moved, replace(moved, instances=pods)]) if seed >= 12 else moved]
+            )
             if name in world.topology and draw.random() < 0.2:
                 patch = Patch(remove=Removed(services=[name]))
             cutter.cut(patch, world.apply(patch))
@@ -111,7 +118,7 @@ def test_picked_rows_are_the_routed_rows(seed, monkeypatch):
             picked = pickers[consumer].pick(replace(plan, frames=overlapping))
             assert contents(picked) == contents(Samples.unpack(wanted[consumer]))
             met += bool(plan.withheld and plan.named)
-    assert met
+    assert met or seed < 12
 
 
 def plain_frame(world, count=1000, first=1):
@@ -130,6 +137,38 @@ def test_a_plan_does_not_grow_with_the_plain_rows_that_it_is_for():
     world = founded(30)
     few, many = (plans_for([plain_frame(world, count)], world)[0] for count in (70_000, 700_000))
     assert len(msgspec.msgpack.encode(few)) == len(msgspec.msgpack.encode(many)) < 200
+
+
+def test_a_frame_that_lists_its_rows_is_opened_only_after_a_change_that_its_gateway_could_not_foresee(
+    monkeypatch,
+):
+    monkeypatch.setattr(listed_rows, "LISTED_SERIES_MIN", 0)
+    world = founded(30)
+    service, policy = world.topology["s0"], world.policy
+    events = [
+        Event(1.0, signal, "s0", service.hosts[0], None, 1, "v2") for signal in ("error_rate", "deploy")
+    ]
+    entry, cutter = entry_of(index_of(world).rows(events)), Cutter(world, ByPartition({0: range(64)}))
+    planner = RowPlanner(cutter, sends_frames=False)
+
+    def named_after(patch):
+        """Returns the positions of the rows that came by name, and whether the frame was opened."""
+        cutter.cut(patch, cutter.world.apply(patch))
+        planner.begin(run := OpenedRun.read([entry]))
+        (piece,) = planner.finish()[0].named
+        assert piece.versions == {2: "v2"}
+        return Samples.unpack(piece).positions.tolist(), bool(run.frames[0].opening)
+
+    assert named_after(Patch(services=[replace(service, hosts=service.hosts[1:])])) == ([2], False)
+    fact = replace(policy.signals["error_rate"], role="fact")
+    cutter.follow_policy(
+        cutter.world.with_policy(replace(policy, signals=policy.signals | {"error_rate": fact}))
+    )
+    assert named_after(Patch()) == ([1, 2], True)
+    cutter.follow_policy(cutter.world.with_policy(policy))
+    assert named_after(Patch()) == ([2], False)
+    listing = replace(service, hosts=service.hosts[:1], instances=(Instance("pod", service.hosts[0]),))
+    assert named_after(Patch(services=[listing])) == ([1, 2], True)
 
 
 def test_a_plan_with_other_frames_than_its_own_is_refused():
@@ -166,6 +205,6 @@ def test_patches_of_values_may_come_in_any_order():
 )
 def test_a_frame_that_one_process_cannot_read_cannot_be_opened(packed):
     entry = with_values(plain_frame(founded(30), 10), packed)
-    for read in Samples.read, OpenedRun.read:
+    for read in Samples.read, lambda entries: OpenedRun.read(entries).content:
         with pytest.raises(Malformed, match="does not fit its rows"):
             read([entry])

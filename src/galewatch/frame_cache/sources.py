@@ -38,7 +38,7 @@ def parent_of(machine: Machine, machines: Sequence[Machine]) -> Machine | None:
 
 
 async def chunk_from_log(log_client: LogClient, index: int, wait_s: float) -> Chunk | None:
-    """Reads on until it has a frame, or that time is up. It returns None if it has no entry at all by then."""
+    """Reads on until it has a frame, or that time is up. It returns None if it has no entry by then."""
     deadline, last_index, frames = time.monotonic() + wait_s, index - 1, list[Entry]()
     while entries := await log_client.entries(last_index + 1, max(0, wait_s), passes.READ_BYTES_MAX):
         last_index, frames, wait_s = entries[-1].index, _frames_among(entries), deadline - time.monotonic()
@@ -66,10 +66,9 @@ def opened(frames: list[Entry]) -> bytes:
 
 def _is_readable(frame: Entry) -> bool:
     try:
-        OpenedRun.read([frame])
+        return bool(OpenedRun.read([frame]).content)
     except Exception:
         return False
-    return True
 
 
 class NearSource(Generic[Answer]):

@@ -10,7 +10,7 @@ import threading
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from itertools import repeat
+from itertools import accumulate, repeat
 from operator import attrgetter, itemgetter
 from typing import Any, Literal
 
@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.label_table import LONG_LIST, LabelTable, Sent
+from galewatch.evidence.frames.listed_rows import ListedRows, StatedSeries, listed_rows
 from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
 from galewatch.native.forward import locate_details
@@ -76,6 +77,8 @@ class Rows(msgspec.Struct, frozen=True):
     """Likewise more of `unmatched`, as `Lines` has them."""
     targets: Integers | None = None
     """Each row's: see `targets.py`. None if all are 0."""
+    stated: StatedSeries | None = None
+    """With this, its frame lists the rows that may need names."""
 
     def encoded_details(self) -> bytes:
         """All of them, as one list."""
@@ -104,6 +107,8 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     label_tables: list[bytes] = []
     """One for each batch, or none."""
     targets: Packed | None = None
+    listed: ListedRows | None = None
+    """Releases up to 0.9.0 pass over it."""
 
 
 class _PerThread(threading.local):
@@ -134,7 +139,15 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     details, tables = b"", [rows.label_table for rows in batches]
     if any(rows.details or rows.packed_count for rows in batches):
         details = msgspec.msgpack.encode([msgspec.Raw(rows.encoded_details()) for rows in batches])
-    version = min(rows.catalog_version for rows in batches)
+    version, listed = min(rows.catalog_version for rows in batches), None
+    if (stated := batches[0].stated) and all(rows.stated is stated for rows in batches):
+        folded = (
+            _as_folded(kinships.copy())
+            if kinships is not None and (kinships >> _FLAGS_SHIFT).any()
+            else kinships
+        )
+        firsts = list(accumulate((len(rows.series) for rows in batches[:-1]), initial=0))
+        listed = listed_rows(stated, series, (variants, pods, folded, targets), firsts, details)
     return msgspec.msgpack.encode(
         _Stored(
             2,
@@ -148,6 +161,7 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             b"" if kinships is None else _compressed(kinships >> _FLAGS_SHIFT),
             label_tables=tables if any(tables) else [],
             targets=_packed(targets),
+            listed=listed,
         )
     )
 
@@ -166,6 +180,17 @@ def _joined_column(batches: Sequence[Rows], pieces: Sequence[Any]) -> Any:
         return None
     pairs = zip(batches, pieces, strict=True)
     return np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
+
+
+def _as_folded(kinships: Integers, are_all_unmarked: bool = False) -> Integers:
+    """Leaves a cluster's mark and `COUNTED` only in the rows that can have them. It changes the column.
+
+    A row that its gateway could not place keeps facts about its OTLP point in those bits, and an edit may
+    place it yet. So does every row that 0.8.0 stored.
+    """
+    is_unmarked = (kinships & _OF_A_PLACED_ROW == 0) | are_all_unmarked
+    kinships[is_unmarked] &= ~(provenance.CLUSTER_MARK | provenance.COUNTED)
+    return kinships
 
 
 def _packed(column: Integers | None) -> Packed | None:
@@ -189,6 +214,14 @@ class Frame:
         version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
         self.catalog_version = ~version if self._stored.label_tables else version
         self._located = None if self.has_details else (b"", b"")
+        self.listed = None if entry.skipped else self._stored.listed
+        self.opening: tuple[bytes, bytes, int] | None = None
+        """What `opened` has returned for it, if anyone has kept that."""
+
+    def keep_only_listed_details(self) -> None:
+        """From now on no other row has details, and so those need not be decompressed."""
+        if self.listed and self.listed.details:
+            self._located = self._locate(self.listed.details)
 
     @staticmethod
     def columns_of(frames: Sequence["Frame"]) -> Columns:
@@ -252,7 +285,9 @@ class Frame:
 
     def only_columns(self) -> Entry:
         """Returns its entry less the details and labels, for a reader that only opens it."""
-        bare = replace(self._stored, catalog_version=self.catalog_version, details=b"", label_tables=[])
+        bare = replace(
+            self._stored, catalog_version=self.catalog_version, details=b"", label_tables=[], listed=None
+        )
         return replace(self.entry, payload=msgspec.msgpack.encode(bare))
 
     @cached_property
@@ -290,16 +325,12 @@ class Frame:
         return kinships
 
     def _kinships_to_fold(self) -> Integers | None:
-        """Leaves a cluster's mark and `COUNTED` only in the rows that can have them.
-
-        A row that its gateway could not place keeps facts about its OTLP point in those bits, and an edit may
-        place it yet. So does every row that 0.8.0 stored.
-        """
-        kinships = self.kinships()
-        if kinships is not None and self._stored.flags:
-            is_unmarked = (kinships & _OF_A_PLACED_ROW == 0) | bool(self._stored.labelled_at)
-            kinships[is_unmarked] &= ~(provenance.CLUSTER_MARK | provenance.COUNTED)
-        return kinships
+        kinships, stored = self.kinships(), self._stored
+        return (
+            _as_folded(kinships, bool(stored.labelled_at))
+            if kinships is not None and stored.flags
+            else kinships
+        )
 
     @cached_property
     def labelled_at(self) -> Integers | None:
@@ -370,12 +401,14 @@ class Frame:
     def located_details(self) -> tuple[bytes, bytes]:
         """The details, still encoded, and the place of each row's among them."""
         if self._located is None:
-            entry, details = self.entry, zstd.decompressor.decompress(self._stored.details)
-            firsts = [-1] * len(entry.batches)
-            for number, row in self._kept_batches():
-                firsts[number] = row
-            self._located = details, locate_details(details, firsts, entry.count)
+            self._located = self._locate(zstd.decompressor.decompress(self._stored.details))
         return self._located
+
+    def _locate(self, details: bytes) -> tuple[bytes, bytes]:
+        firsts = [-1] * len(self.entry.batches)
+        for number, row in self._kept_batches():
+            firsts[number] = row
+        return details, locate_details(details, firsts, self.entry.count)
 
     def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
         """Rows `start` to `stop`, as they were sent."""

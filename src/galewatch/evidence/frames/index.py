@@ -19,7 +19,7 @@ from xxhash import xxh3_128_digest
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import EXACT_BELOW, FINER_THAN_SECONDS, Event, parse_pieces, pod_numbers
-from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames import listed_rows, provenance
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.evidence.frames.routing import SignalRouting
 from galewatch.evidence.frames.subject_tables import HASHER, TABLE_OF, SubjectTables
@@ -74,6 +74,8 @@ class SeriesIndex:
         self._is_superseded = np.array([True, *(one.of != self._subjects[one.signal] for one in blocks)])
         self._is_keyed = np.array([True, *(one.signal in keyed for one in blocks)])
         self._is_hosts = np.array([False, *(block.of == "host" for block in blocks)])
+        is_large = self.catalog.size >= listed_rows.LISTED_SERIES_MIN
+        self._stated_series = listed_rows.StatedSeries(self.catalog, self._signals) if is_large else None
         for cached in "freed_at", "_always_keyed":
             vars(self).pop(cached, None)
 
@@ -445,6 +447,7 @@ class SeriesIndex:
             b"",
             *((lines.detail_count, lines.details, lines.unmatched) if lines else (0, b"", b"")),
             targets,
+            self._stated_series,
         )
 
 

@@ -21,16 +21,22 @@ _COUNT_BYTES = 8
 
 
 class OpenedRun(NamedTuple):
-    """The frames among some entries, for a reader that may also need their details."""
+    """The frames among some entries. Those that list no rows have been decompressed."""
 
     frames: list[Frame]
-    content: bytes
 
     @classmethod
     def read(cls, entries: Sequence[Entry]) -> "OpenedRun":
-        """It raises whenever `Samples.read` would."""
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
-        opened = Frame.opened(frames) if frames else []
+        _decompress([frame for frame in frames if not frame.listed])
+        return cls(frames)
+
+    @property
+    def content(self) -> bytes:
+        """All of them, opened. If `Samples.read` would raise, so does this."""
+        frames = self.frames
+        _decompress([frame for frame in frames if not frame.opening])
+        opened = [frame.opening for frame in frames if frame.opening]
         sizes = [len(plain) + len(optional) for plain, optional, _ in opened]
         offsets = accumulate(sizes, initial=_COUNT_BYTES + len(frames) * FRAME.itemsize)
         table = [
@@ -40,7 +46,12 @@ class OpenedRun(NamedTuple):
         pieces = [len(frames).to_bytes(_COUNT_BYTES), np.array(table, FRAME).tobytes()]
         content = b"".join(pieces + [piece for columns in opened for piece in columns[:2]])
         frames_in(content).check()
-        return cls(frames, content)
+        return content
+
+
+def _decompress(frames: list[Frame]) -> None:
+    for frame, opening in zip(frames, Frame.opened(frames) if frames else (), strict=True):
+        frame.opening = opening
 
 
 def frames_in(content: bytes | mmap) -> PackedFrames:

@@ -1,7 +1,7 @@
 """Stands beside the whole `World`, and makes the plans by which consumers pick their rows. It does no IO.
 
-It unpacks only the *doubtful* rows: those that a patch may have overtaken, or whose details a consumer needs.
-If such a row turns out to mean what its number says, it is left to be picked like any other.
+It looks only at the rows that `doubtful.py` finds. If such a row turns out to mean what its number says, it
+is left to be picked like any other.
 
 Invariant: a consumer gets exactly the rows that `route_rows` would give it, were that shown every row.
 """
@@ -12,23 +12,22 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.event import NO_HOST, NO_INSTANCE
+from galewatch.evidence.event import NO_HOST
 from galewatch.evidence.frames.dealing import route_rows
-from galewatch.evidence.frames.frame import Frame
-from galewatch.evidence.frames.opened import OpenedRun, frames_in, gathered
+from galewatch.evidence.frames.doubtful import InstanceKinds, doubtful_rows
+from galewatch.evidence.frames.listed_rows import StatedSeries
+from galewatch.evidence.frames.opened import OpenedRun
 from galewatch.evidence.frames.plans import FleetShape, FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
 from galewatch.evidence.frames.provenance import LABELLED
-from galewatch.evidence.frames.resolver import are_unfreed
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.native.fold import IS_UP
 from galewatch.native.library import Integers
-from galewatch.native.pick import KINSHIPS, PODS, TARGETS, Marks, PackedFrames, SeriesRanges, packed_bits
+from galewatch.native.pick import Marks, packed_bits
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.schema import Subject
 from galewatch.policy.slices.audience import consumers_in
 from galewatch.policy.slices.cutter import Cutter
 
-_ALL_BITS = 2**64 - 1
 _BEYOND_ALL = 2**63 - 1
 
 
@@ -38,6 +37,7 @@ class RowPlanner:
         self._cutter, self._sends_frames = cutter, sends_frames
         self._told = {of: table.copy() for of, table in cutter.tables.items()}
         """The readers of each slot, as consumers will have them after the stretches so far."""
+        self._kinds = InstanceKinds(cutter.world.catalog)
         self._read_shape()
         self._stretches, self._withheld = list[Stretch](), list[Integers]()
         self._named: dict[int, list[PackedSamples]] = {}
@@ -46,14 +46,13 @@ class RowPlanner:
     def _read_shape(self) -> None:
         cutter = self._cutter
         policy, unread = cutter.world.policy, cutter.audience.unread(cutter.world.policy)
-        catalog, blocks, stated = cutter.world.catalog, [], [(STRAY, STRAY + 1)]
-        for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
+        catalog, blocks = cutter.world.catalog, []
+        for block in catalog.blocks:
             is_read = block.is_declared_in(policy) and block.signal not in unread
-            is_stated = is_read and policy.signals[block.signal].role != "sample"
-            blocks.append(ReadBlock(block.of, block.start, block.stop, is_read and not is_stated))
-            stated += [(first, first + block.size)] * is_stated
+            is_picked = is_read and policy.signals[block.signal].role == "sample"
+            blocks.append(ReadBlock(block.of, block.start, block.stop, is_picked))
         self._shape = FleetShape(blocks, {of: len(table) for of, table in cutter.tables.items()})
-        self._routes, self._needs_names = cutter.routes, SeriesRanges(stated, catalog.size)
+        self._routes, self._stated = cutter.routes, StatedSeries(catalog, policy.signals)
 
     # Consumers that join
 
@@ -82,7 +81,7 @@ class RowPlanner:
 
     def begin(self, run: OpenedRun, unlabelled_through: int = 0) -> None:
         """Takes the next frames. Those up to the index `unlabelled_through` have no variants of labels."""
-        self._run, self._packed, self._unlabelled_through = run, frames_in(run.content), unlabelled_through
+        self._run, self._unlabelled_through = run, unlabelled_through
         self._firsts = [frame.entry.first for frame in run.frames]
         self._taken = self._routed = 0
 
@@ -91,17 +90,21 @@ class RowPlanner:
         start, stop = self._routed, bisect_left(self._firsts, end, self._routed)
         if start == stop:
             return
-        self._routed, packed = stop, self._packed.select(slice(start, stop))
-        self._stretches.append(self._stretch_to(packed.end))
-        frames = self._run.frames[start:stop]
-        if len(positions := self._doubtful_among(frames, packed)):
-            self._route_by_name(self._rows_at(positions, frames, packed))
+        self._routed, frames = stop, self._run.frames[start:stop]
+        self._stretches.append(self._stretch_to(frames[-1].entry.last + 1))
+        world, trusts_lists = self._cutter.world, not self._kinds.are_mixed
+        if rows := doubtful_rows(frames, world, self._stated, trusts_lists, self._unlabelled_through):
+            self._route_by_name(rows)
 
     def _stretch_to(self, end: int) -> Stretch:
         cutter, shape, changes = self._cutter, self._shape, {}
         if cutter.routes is not self._routes:
             self._read_shape()
-        rerouted = cutter.take_rerouted()
+        rerouted, catalog = cutter.take_rerouted(), cutter.world.catalog
+        if rerouted is None or self._kinds.epoch_start != catalog.epoch_start:
+            self._kinds = InstanceKinds(catalog)
+        elif len(rerouted.get("instance", ())):
+            self._kinds.add(catalog, rerouted["instance"])
         for of, table in cutter.tables.items():
             if rerouted is not None and not len(rerouted.get(of, ())):
                 continue
@@ -113,36 +116,6 @@ class RowPlanner:
             if len(slots):
                 changes[of] = slots.astype(np.uint32).tobytes(), table.take(slots).astype(np.uint64).tobytes()
         return Stretch(None if self._shape == shape else self._shape, changes, end)
-
-    def _doubtful_among(self, frames: list[Frame], packed: PackedFrames) -> Integers:
-        """Returns the positions of the doubtful rows."""
-        world, base = self._cutter.world, frames[0].entry.first
-        marks, catalog = np.zeros(packed.end - base, np.bool_), world.catalog
-        packed.mark_within(self._needs_names, marks, base)
-        if len(
-            stale := packed.select(np.array([frame.catalog_version < catalog.version for frame in frames]))
-        ):
-            stale.mark_absent(world.present, marks, base)
-            stale.mark_matching(PODS, _ALL_BITS, NO_INSTANCE, marks, base)
-        if packed.table["optional"].any():
-            packed.mark_matching(KINSHIPS, LABELLED, LABELLED, marks, base)
-            packed.mark_matching(TARGETS, IS_UP, IS_UP, marks, base)
-        for at, frame in enumerate(frames):
-            if frame.entry.index <= self._unlabelled_through:
-                marks[frame.entry.first - base :][: frame.entry.count] = True
-            elif frame.catalog_version < catalog.epoch_start:
-                packed.select(slice(at, at + 1)).mark_absent(
-                    are_unfreed(world, frame.catalog_version), marks, base
-                )
-        return np.flatnonzero(marks) + base
-
-    def _rows_at(self, positions: Integers, frames: list[Frame], packed: PackedFrames) -> Samples:
-        """Returns these rows as they were sent, with the frames that have any of them."""
-        columns, optional = gathered([packed], positions)
-        first_rows = positions.searchsorted(packed.table["first"])
-        frames = [frames[at] for at in np.flatnonzero(np.diff(first_rows, append=len(positions))).tolist()]
-        spans = [(frame.entry.first, frame.entry.time) for frame in frames]
-        return Samples(*columns, spans, {}, is_resolved=False, frames=frames).with_rows(columns, *optional)
 
     def _route_by_name(self, sent: Samples) -> None:
         is_labelled = sent.frames[0].entry.index > self._unlabelled_through
@@ -171,7 +144,7 @@ class RowPlanner:
         if frames:
             first, final, rows = frames[0].entry, frames[-1].entry, sum(frame.entry.count for frame in frames)
             frame_range = FrameRange(first.index, final.index, first.first, final.last + 1, rows)
-            contents = [self._run.content] if self._sends_frames else []
+            contents = [OpenedRun(frames).content] if self._sends_frames else []
         withheld, named = b"".join(positions.tobytes() for positions in self._withheld), self._named
         self._stretches, self._withheld, self._named = [], [], {}
         return {

@@ -14,16 +14,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE
+from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.overtaken import OvertakenRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import mark_early
 from galewatch.native.forward import absent_rows
 from galewatch.native.library import Integers
-from galewatch.policy.catalog import STRAY
+from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.world import World
 
 _unfreed = WeakKeyDictionary[World, tuple[tuple[int, ...], NDArray[np.bool_]]]()
 """The last result of `are_unfreed` for each world, and what it depends on."""
+
+
+def version_as_read(frame: Frame, catalog: Catalog) -> int:
+    """Returns the version of its catalog, but the same for all this epoch's before the latest."""
+    version = frame.catalog_version
+    return catalog.version if version >= catalog.version else min(version, catalog.epoch_start)
 
 
 def are_unfreed(world: World, version: int) -> NDArray[np.bool_]:
@@ -75,17 +82,13 @@ class Resolver:
         if (sent := self._sent).is_resolved:
             return
         start, self._done = self._done, bisect_left(sent.spans, (end,), self._done)
-        latest, epoch_start = world.catalog.version, world.catalog.epoch_start
-
-        def version_of(span: int) -> int:
-            """Frames of this epoch that are not of the latest version are all read alike."""
-            version = sent.frames[span].catalog_version
-            return latest if version >= latest else min(version, epoch_start)
-
-        for version, group in groupby(range(start, self._done), version_of):
+        catalog = world.catalog
+        for version, group in groupby(
+            range(start, self._done), lambda at: version_as_read(sent.frames[at], catalog)
+        ):
             spans = list(group)
             first, stop = self._first_rows[spans[0]], self._first_rows[spans[-1] + 1]
-            if version < latest:
+            if version < catalog.version:
                 self._put_right(first, stop, version, world)
             elif world.topology.listed and len(strays := np.flatnonzero(sent.series[first:stop] == STRAY)):
                 rows = OvertakenRows(sent, first + strays, np.zeros(len(strays), np.bool_), version, world)
