@@ -55,6 +55,25 @@ def test_overtaken_rows_take_no_step_of_python_each():
     assert calls_for(500) <= calls_for(5)
 
 
+@pytest.mark.parametrize("width", [3, 40, 400])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_strays_get_the_series_of_their_names_however_wide_their_service_is(width, is_listed):
+    world, rng = bare_world(), random.Random(width)
+    hosts = [f"box{number}" for number in range(500)]
+    world.apply(Patch([Host(host, "r") for host in hosts]))
+    pods = [Instance(f"p{number}", rng.choice(hosts[: width + 5])) for number in range(width)]
+    names = [
+        (rng.choice([pod.host, pod.host, "box0", None]), rng.choice([pod.id, "p0", None])) for pod in pods * 9
+    ]
+    events = [Event(1.0, "error_rate", "a", host, None, 1, None, None, id_) for host, id_ in names]
+    entry, service = entry_of(index_of(world).rows(events)), listing("a", *pods)
+    crowd = [listing(f"b{number}", Instance("p0", "box1")) for number in range(60)]
+    unlisted = replace(service, hosts=tuple(dict.fromkeys(pod.host for pod in pods)), instances=None)
+    world.apply(Patch(services=[service if is_listed else unlisted, *crowd]))
+    wanted = [world.series_named("error_rate", "a", host, None, id_) for host, id_ in names]
+    assert any(wanted) and resolved(Samples.read([entry]), world).series.tolist() == wanted
+
+
 def test_a_dropped_signals_rows_never_count_for_the_subjects_that_growth_gives_its_numbers():
     world = with_pods(bare_world(), "old")
     usual, trials = world.policy, {f"trial_{n}": world.policy.signals["error_rate"] for n in range(30)}

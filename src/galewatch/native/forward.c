@@ -1,7 +1,7 @@
 // Look-ups for the rows whose series may have changed since a gateway numbered them: where their details lie, which
 // slots their names have now, and which instances those stand for. `evidence/frames/resolver.py` has the rules.
 
-#include "adjacency.h"
+#include "map.h"
 #include "texts.h"
 
 // Where a row's `Detail` lies among its frame's. Both are 0 if it has none.
@@ -54,10 +54,6 @@ static int64_t number_of(Text signal, const uint8_t *signals, int64_t size) {
     return 0;
 }
 
-static int64_t slot_of(const SlotIndex *index, Text name) {
-    return name.size ? index_find(index, name.start, name.size) : NOT_GIVEN;
-}
-
 // Reads the keys of these positions of one frame. It leaves alone the names of a row that has no key, or is unread,
 // or is of none of the `signals`. `indexes` has those of services, hosts and tenants. Returns -1 if one is malformed.
 int64_t read_keys(
@@ -65,6 +61,9 @@ int64_t read_keys(
     const int64_t *positions, int64_t count, const uint8_t *signals, int64_t signals_size,
     const SlotIndex *const *indexes, struct names *out
 ) {
+    enum { SEARCHES_MAX = 96 };
+    Search searches[SEARCHES_MAX];
+    int64_t waiting = 0;
     for (int64_t at = 0; at < count; at++) {
         const uint64_t row = positions[at] - first_position;
         if (row >= (uint64_t)place_count || !places[row].end) continue;
@@ -76,40 +75,69 @@ int64_t read_keys(
         if (read_array(&r) != 4) return -1;
         const int64_t signal = number_of(read_text(&r), signals, signals_size);
         if (!signal) continue;
-        const Text service = read_text(&r), host = read_text(&r), tenant = read_text(&r);
-        Text id = {NULL, 0};
+        Text targets[3], id = {NULL, 0};
+        for (int sort = 0; sort < 3; sort++) targets[sort] = read_text(&r);
         if (fields > INSTANCE_FIELD) skip_values(&r, INSTANCE_FIELD - KEY_FIELD - 1), id = read_text(&r);
         if (fields > IS_UNREAD_FIELD && big_endian(&r, 1) == TRUE) continue;
         if (r.has_failed) return -1;
-        out[at] = (struct names){
-            signal, slot_of(indexes[0], service), slot_of(indexes[1], host), slot_of(indexes[2], tenant), hash_text(id)
-        };
+        out[at] = (struct names){signal, NOT_GIVEN, NOT_GIVEN, NOT_GIVEN, hash_text(id)};
+        int64_t *slots[] = {&out[at].service, &out[at].host, &out[at].tenant};
+        for (int sort = 0; sort < 3; sort++)
+            if (targets[sort].size) searches[waiting++] = (Search){indexes[sort], targets[sort], slots[sort]};
+        if (waiting + 3 > SEARCHES_MAX) index_search(searches, waiting), waiting = 0;
     }
+    index_search(searches, waiting);
     return 0;
 }
 
-// Returns the service's only instance on the host, or NO_SLOT.
-static int64_t only_one_there(const Placement *fleet, int64_t service, int64_t host) {
-    if (host < 0 || service >= fleet->by_service->keys || host >= fleet->by_host->keys) return NO_SLOT;
-    const bool is_by_service = fleet->by_service->counts[service] < fleet->by_host->counts[host];
-    const Adjacency *lists = is_by_service ? fleet->by_service : fleet->by_host;
-    const int64_t key = is_by_service ? service : host;
+int64_t map_find_live(const Map *map, int64_t service, int64_t id);
+
+enum { ROWS_AT_ONCE = 32, NARROW = 8 };
+
+// Looks through one list of instances, and writes what it finds of the two that `find_instances` describes.
+static void look_through(const Map *map, const Adjacency *lists, int64_t key, struct names row, int64_t found[2]) {
     const int32_t *items = lists->items + lists->starts[key];
-    for (int64_t at = 0; at < lists->counts[key]; at++)
-        if (fleet->services[items[at]] == service && fleet->hosts[items[at]] == host)
-            return fleet->shares_host[items[at]] ? NO_SLOT : items[at];
-    return NO_SLOT;
+    for (int64_t at = 0; at < lists->counts[key]; at++) {
+        const int64_t slot = items[at];
+        if (lists == map->placement->by_host && map->services[slot] != row.service) continue;
+        if (row.id && map->ids[slot] == row.id) found[0] = slot;
+        if (map->hosts[slot] == row.host && !map->placement->shares_host[slot]) found[1] = slot;
+    }
 }
 
 // For each row, it writes the live instance of its service that has its id, and the only one on its host.
-int64_t find_instances(
-    const Placement *fleet, const void *map, int64_t (*find_live)(const void *, int64_t, int64_t),
-    const struct names *names, int64_t count, int64_t *with_id, int64_t *alone
-) {
-    for (int64_t at = 0; at < count; at++) {
-        const struct names row = names[at];
-        with_id[at] = row.service >= 0 && row.id ? find_live(map, row.service, row.id) : NO_SLOT;
-        alone[at] = row.service >= 0 ? only_one_there(fleet, row.service, row.host) : NO_SLOT;
+int64_t find_instances(const Map *map, const struct names *names, int64_t count, int64_t (*found)[2]) {
+    const Adjacency *by_service = map->placement->by_service, *by_host = map->placement->by_host;
+    for (; count > 0; names += ROWS_AT_ONCE, found += ROWS_AT_ONCE, count -= ROWS_AT_ONCE) {
+        // The tables are too big for the cache, so the first three loops only ask for what the last will read.
+        int64_t known[ROWS_AT_ONCE], size = 0;
+        for (int64_t at = 0; at < count && at < ROWS_AT_ONCE; at++) {
+            found[at][0] = found[at][1] = NO_SLOT;
+            if (names[at].service < 0 || names[at].service >= by_service->keys) continue;
+            known[size++] = at;
+            __builtin_prefetch(by_service->starts + names[at].service);
+            __builtin_prefetch(by_service->counts + names[at].service);
+        }
+        for (int64_t at = 0; at < size; at++) __builtin_prefetch(by_service->items + by_service->starts[names[known[at]].service]);
+        for (int64_t at = 0; at < size; at++) {
+            const int64_t service = names[known[at]].service;
+            const int32_t *items = by_service->items + by_service->starts[service];
+            for (int64_t item = 0; item < by_service->counts[service] && item < NARROW; item++) {
+                __builtin_prefetch(map->hosts + items[item]), __builtin_prefetch(map->ids + items[item]);
+                __builtin_prefetch(map->placement->shares_host + items[item]);
+            }
+        }
+        for (int64_t at = 0; at < size; at++) {
+            const struct names row = names[known[at]];
+            const int64_t width = by_service->counts[row.service];
+            const bool has_host = row.host >= 0 && row.host < by_host->keys;
+            if (width <= NARROW || (has_host && width < by_host->counts[row.host])) {
+                look_through(map, by_service, row.service, row, found[known[at]]);
+                continue;
+            }
+            if (has_host) look_through(map, by_host, row.host, row, found[known[at]]);
+            if (row.id) found[known[at]][0] = map_find_live(map, row.service, row.id);
+        }
     }
     return 0;
 }

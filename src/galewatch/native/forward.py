@@ -9,9 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.adjacency import Placement
 from galewatch.native.deal import unfilled_bytes
-from galewatch.native.library import Integers, address, function_address, kernel
+from galewatch.native.library import Integers, address, kernel
 from galewatch.native.map import InstanceMap
 from galewatch.native.slot_index import SlotIndex
 
@@ -26,8 +25,7 @@ _read_keys = kernel(
     *(c_char_p, c_char_p, c_int64, c_int64, c_void_p, c_int64, c_char_p, c_int64, c_char_p, c_void_p),
     brief=True,
 )
-_find_instances = kernel("find_instances", *[c_void_p] * 4, c_int64, c_void_p, c_void_p, brief=True)
-_FIND_LIVE = function_address("map_find_live")
+_find_instances = kernel("find_instances", c_void_p, c_void_p, c_int64, c_void_p, brief=True)
 _NO_NAMES = np.array([[0, NOT_GIVEN, NOT_GIVEN, NOT_GIVEN, 0]], np.int64)
 
 
@@ -75,13 +73,10 @@ class KeyReader:
             raise Malformed("a frame's details cannot be read")
 
 
-def instances_named(
-    names: Integers, placement: Placement, instances: InstanceMap
-) -> tuple[Integers, Integers]:
+def instances_named(names: Integers, instances: InstanceMap) -> tuple[Integers, Integers]:
     """Returns two live instances of each row's service, or `NO_SLOT`: the one that has its id, and the only
     one on its host."""
-    with_id, alone = np.empty((2, len(names)), np.int64)
-    places = (address(column, np.int64, len(names)) for column in (with_id, alone))
-    table = address(names, np.int64, _NO_NAMES.size * len(names)), len(names)
-    _find_instances(placement.address, instances.address, _FIND_LIVE, *table, *places)
-    return with_id, alone
+    found, count = np.empty((len(names), 2), np.int64), len(names)
+    table = address(names, np.int64, _NO_NAMES.size * count)
+    _find_instances(instances.address, table, count, address(found, np.int64, 2 * count))
+    return found[:, 0], found[:, 1]

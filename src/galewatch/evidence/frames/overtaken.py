@@ -129,7 +129,7 @@ class OvertakenRows:
     def _instances_and_pods(self, pods: Integers) -> tuple[Integers, Integers]:
         """An id picks among listed instances, and must agree with any host. Otherwise the host picks."""
         names, topology, catalog = self._names, self._world.topology, self._world.catalog
-        with_id, alone = forward.instances_named(names, topology.placement, topology.slots.instances)
+        with_id, alone = forward.instances_named(names, topology.slots.instances)
         if not catalog.subjects("instance"):
             return alone, pods
         hosts, has_id = names[:, HOST], names[:, ID] != 0

@@ -39,7 +39,16 @@ LIMITS = pulse.HEAVY._replace(blocked_s=15)
 async def serve(local_machine: LocalMachine) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     plumbing = Plumbing(local_machine)
-    await plumbing.run(lambda start: (_run_dealer if start.address == DEALER else _run_part)(plumbing, start))
+
+    async def work(start: Start) -> NoReturn:
+        if start.address.role in (
+            "dealer",
+            "shard",
+        ):  # The zone's other caches read from the dealer's machine.
+            plumbing.tasks.create_task(start_cache(local_machine))
+        await (_run_dealer if start.address == DEALER else _run_part)(plumbing, start)
+
+    await plumbing.run(work)
 
 
 class _DealersTransport:
@@ -73,7 +82,6 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
     world, state = checkpoint.dealers_state(plumbing.sealed(start))
     layout, transport = start.layout, _DealersTransport(plumbing, world.live_series)
     shards = ShardTransport(world, layout, transport, sends_frames=False)
-    plumbing.tasks.create_task(start_cache(plumbing.local_machine))  # The zone's other caches read from it.
     dealer = Dealer(world, state, shards, ArbiterLink(world, layout, transport, shards.flush))
     dealer.decides_after, dealer.stepwise = start.epoch.decides_after, start.epoch.stepwise
     del world  # A new policy replaces it.
