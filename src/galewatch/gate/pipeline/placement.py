@@ -17,6 +17,9 @@ from galewatch.gate.transport import DEALER, Address, Layout
 MEMBER_BUSY_MAX = 0.85
 """The deciders stay on the member unless they would make it busier than this, and than the other machines.
 There they need no network, and no other machine's death restarts the gate."""
+SPARED_SERIES_MIN, SPARED_OTHERS_MIN = 7_000_000, 3
+"""With so large a fleet and so many other machines, the member runs no part but the dealer. That and its
+feeder are then the busiest threads of the zone, and should never wait for a core."""
 
 Places = dict[Address, Machine]
 
@@ -35,6 +38,13 @@ class Zone(NamedTuple):
     def other_cores(self) -> float:
         return sum(cores for machine, cores in self.cores.items() if machine != self.member)
 
+    @property
+    def hosts(self) -> list[Machine]:
+        """The machines that may run shards and deciders, in the order of their names."""
+        is_spared = self.series >= SPARED_SERIES_MIN and len(self.cores) > SPARED_OTHERS_MIN
+        machines = (machine for machine in self.cores if not (is_spared and machine == self.member))
+        return sorted(machines, key=attrgetter("name"))
+
     def usual_load(self, machine: Machine) -> float:
         """Returns the cores that a machine needs in a storm, before it is given shards or deciders."""
         others, is_member = len(self.cores) - 1, machine == self.member
@@ -45,10 +55,10 @@ class Zone(NamedTuple):
 def place(layout: Layout, zone: Zone) -> Places:
     deciding = [address for address in assembly.addresses(layout) if address.role != "shard"]
     needed, home = sizing.STORM_CORES * len(deciding), zone.member
-    busy = {machine: (zone.usual_load(machine) + needed) / cores for machine, cores in zone.cores.items()}
+    busy = {machine: (zone.usual_load(machine) + needed) / zone.cores[machine] for machine in zone.hosts}
     others = [machine for machine in zone.cores if machine != home]
     others_load = sum(map(zone.usual_load, others)) + needed + sizing.STORM_CORES * layout.shards
-    if others and busy[home] > max(MEMBER_BUSY_MAX, others_load / zone.other_cores):
+    if home not in busy or (others and busy[home] > max(MEMBER_BUSY_MAX, others_load / zone.other_cores)):
         home = min(busy, key=busy.__getitem__)
     return with_shards(layout, zone, {DEALER: zone.member} | dict.fromkeys(deciding, home))
 
@@ -56,12 +66,12 @@ def place(layout: Layout, zone: Zone) -> Places:
 def with_shards(layout: Layout, zone: Zone, settled: Places) -> Places:
     """Adds a place for each shard that has none."""
     places, each = dict(settled), sizing.STORM_CORES
-    loads = {machine: zone.usual_load(machine) for machine in sorted(zone.cores, key=attrgetter("name"))}
+    loads = {machine: zone.usual_load(machine) for machine in zone.cores}
     for address, machine in places.items():
         loads[machine] += each * (address != DEALER)
     for shard in layout.shard_addresses:
         if shard not in places:
-            places[shard] = min(loads, key=lambda machine: (loads[machine] + each) / zone.cores[machine])
+            places[shard] = min(zone.hosts, key=lambda machine: (loads[machine] + each) / zone.cores[machine])
             loads[places[shard]] += each
     return places
 
