@@ -28,7 +28,7 @@ At twice today's size, with six machines on four cores and 70,000 events a secon
 ## What it does not give
 
 - **The zone's gate stands still until the successor has caught up,** since deciders need every shard's news each round. The other zones confirm decisions meanwhile. Replay takes the shard's own CPU time since the seal, which in a storm may be half of the time that has passed.
-- **The kept messages cost the dealer memory.** At ten times that is 0.5 GB between two ordinary seals, and 2.5 GB around a hard storm, or about half as much for shards on other machines, whose rows are compacted. The limit was first 1 GiB, which is 7 s of that storm. It is now 1 kB a series, from 256 MiB to 4 GiB, and beyond it a shard's death restarts the whole gate. A dealer that passed frames on unopened would keep only the log's own bytes.
+- **The kept messages cost the dealer memory.** At ten times that is 0.5 GB between two ordinary seals, and 2.5 GB around a hard storm, or about half as much for shards on other machines, whose rows are compacted. The limit was first 1 GiB, which is 7 s of that storm. It is now 1 kB a series, from 256 MiB to 4 GiB, and beyond it a shard's death restarts the whole gate. A dealer that passed frames on unopened would keep only the log's own bytes. It now keeps [no rows at all](picking-rows.md), and the limit is 200 bytes a series.
 - A dealer's, a decider's or the commons' death restarts the whole gate. A decider could be replayed in the same way, if the shards and the commons kept what they had sent it. That was left out because they share the member, unless it lacks the cores.
 - A shard that dies again before it has passed the point of its first death restarts the whole gate too. That is how an entry that kills shards is still found and set aside.
 

@@ -29,7 +29,7 @@ def test_each_kind_of_process_that_hangs_is_replaced_and_paged_and_promises_hold
     assert kept(run)["judged"].keys() >= {"SLOT_CLOSES", "NEED_DECIDED", "REJOINS"}
     assert {fault.detail for fault in Record.load(record).all(Fault)} == {
         *("log", "gate", "dealer", "shard #1", "decider #1", "commons", "executor"),
-        *("replicas", "replicas #1", "gateway", "gateway #1"),
+        *("replicas", "replicas #1", "cache", "gateway", "gateway #1"),
     }
     pages = (record / "seen" / "pager.jsonl").read_text()
     for process in "log", "gate", "worker", "gateway", "executor":

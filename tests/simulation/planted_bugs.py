@@ -768,6 +768,20 @@ BUGS = [
         {"in stretch.messages[shard]]": "in stretch.messages[shard][1:]]"},
     ),
     Bug(
+        "never read the log in place of a cache",
+        "caches_fail",
+        "frames came late",
+        "frame_cache/client.py",
+        {"await self._read_log(index, last_index)):": "await asyncio.sleep(0.05)):"},
+    ),
+    Bug(
+        "forget that a new instance is wanted",
+        "feeders_stall",
+        "beliefs differ",
+        "evidence/frames/picking.py",
+        {"self._by_series.follow_readers(self._ranges[of], slots, readers, consumer)": "pass"},
+    ),
+    Bug(
         "drop the rest of a share's pass",
         "feeders_stall",
         "beliefs differ|a prefix was restamped",
