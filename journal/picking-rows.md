@@ -88,6 +88,7 @@ Remembering each need's shard saved 0.05 µs, and was dropped.
 At thirty times the old rule gave a zone 28 workers and 18 shards, each at 0.15 of a core, and at a hundred times its model of a storm left no room for shards at all. Each kind now gets three eighths of a machine's cores, and up to seven tenths if a process would have over 1,350,000 series.
 That figure is from the run at fifty times, where twelve shards took 0.33 of a core each and twelve workers 0.38. Shards have whole partitions, so 17 to 21 of them are no quicker than 16, and the rule gives 22 at a hundred times.
 In that run the deciders took 1.1 cores of a member whose dealer was the limit. From seven million series they now run elsewhere. The price is that a second machine's death restarts the zone's gate.
+A pass may now have 600,000 positions, where 200,000 cut each round of a hundred times in two. That should halve every part's cost for passes there, and has not been measured by itself.
 
 ## What failed
 

@@ -60,7 +60,7 @@ from galewatch.wire.methods import Method, Rep, Req
 
 log = logging.getLogger(__name__)
 
-LIMITS = Limits(positions=200_000, records=1024, passes=16)
+LIMITS = Limits(positions=600_000, records=2048, passes=16)
 """Each pass costs every process a wake-up, so a round should mostly be one. Shards can be so many passes
 apart, which evens out their lumpy work."""
 
