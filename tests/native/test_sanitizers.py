@@ -23,6 +23,7 @@ FLAGS = [
 ]
 TESTS = [
     "tests/native",
+    *(f"tests/policy/test_{name}.py" for name in ("mover", "retired")),
     *(f"tests/gate/commons/test_{name}.py" for name in ("rulings", "claims_in_one_round")),
 ]
 RUN_ON_LIBRARY = """

@@ -103,16 +103,12 @@ class NewPolicy(PartCommand, frozen=True):
 
 
 class ApplyPatch(PartCommand, frozen=True):
-    cut: Cut
-
-
-class ApplyMove(PartCommand, frozen=True):
-    """A `Reach`, and then a patch that only moves instances. Nearly all of a shard's commands are these."""
+    """A `Reach`, and then a patch. Nearly all of a shard's commands are these."""
 
     position: int
     time: float
     steady: float
-    move: MoveCut
+    cut: Cut | MoveCut
 
 
 class Votes(PartCommand, frozen=True):
@@ -236,7 +232,6 @@ _Routine = (
     | WorkerLiveness
     | SendNews
     | ApplyPatch
-    | ApplyMove
     | PlacementChanged
     | Requested
     | SurveyFleet

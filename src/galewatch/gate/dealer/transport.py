@@ -7,7 +7,7 @@ shard then has every partition, and the others idle.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Policy
 from galewatch.policy.slices.audience import ByPartition, reads_across
+from galewatch.policy.slices.cut import by_cut
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -98,8 +99,9 @@ class ShardTransport:
         self._has_new_policy = True
 
     def follow_patch(self, patch: Patch, touched: Touched) -> None:
-        for number, cut in self._cutter.cut(patch, touched).items():
-            self._tell_one(number, commands.ApplyPatch(cut))
+        place = self._place
+        for cut, numbers in by_cut(self._cutter.cut(patch, touched)):
+            self._deal(commands.ApplyPatch(place.position, place.time, place.steady, cut), numbers)
 
     def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
         service, joined, _, touched = moved
@@ -108,8 +110,11 @@ class ShardTransport:
             self.follow_patch(decode_patch(patch), touched)
             return
         move: Any = service, patch, joined  # A plain tuple encodes as a `MoveCut`, and is quicker to make.
-        command = commands.ApplyMove(clock.position, clock.time, clock.steady, move)
-        for number in self._cutter.readers_of_move(service, joined):
+        command = commands.ApplyPatch(clock.position, clock.time, clock.steady, move)
+        self._deal(command, self._cutter.readers_of_move(service, joined))
+
+    def _deal(self, command: commands.ApplyPatch, numbers: Iterable[int]) -> None:
+        for number in numbers:
             self._commands[number].append(command)
             self._reached[number] = None
 

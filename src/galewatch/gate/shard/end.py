@@ -14,7 +14,7 @@ from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
 from galewatch.policy.inventory import decode_patch
-from galewatch.policy.slices.cut import MoveCut
+from galewatch.policy.slices.cut import Cut, MoveCut
 from galewatch.policy.slices.slice import Slice
 
 
@@ -34,20 +34,17 @@ class ShardEnd:
     def ask(self, command: ShardCommand) -> ShardReply:
         shard, clock, part = self.shard, self.clock, self._slice
         match command:
-            case commands.Reach() | commands.ApplyMove():
+            case commands.Reach() | commands.ApplyPatch():
                 self._fold_before(command.position + 1)
                 clock.position, clock.time, clock.steady = command.position, command.time, command.steady
-                if type(command) is commands.ApplyMove:
-                    self._follow_move(command.move)
+                if type(command) is commands.ApplyPatch:
+                    self._follow(command.cut)
             case commands.Votes(report):
                 shard.hear(report, self._roster.workers[report.worker])
             case commands.WorkerLiveness():
                 command.copy_to(self._roster)
             case commands.SendNews(with_statuses):
                 self._send(shard.step() if with_statuses else shard.news({}))
-            case commands.ApplyPatch(cut):
-                look = shard.before_patch(cut.patch)
-                shard.follow(part.follow(cut, clock.time), look)
             case commands.PlacementChanged():
                 command.copy_to(self._roster)
                 shard.forget_voters()
@@ -75,13 +72,14 @@ class ShardEnd:
                 return self._after_a_failure(command)
         return NOTHING_FOUND
 
-    def _follow_move(self, move: MoveCut) -> None:
+    def _follow(self, cut: Cut | MoveCut) -> None:
         shard, part, time = self.shard, self._slice, self.clock.time
-        if not shard.is_unwatched(part.world.catalog.services[part.own_slot("service", move.service)]):
-            look = shard.before_patch(decode_patch(move.patch))
-            shard.follow(part.follow(move, time), look)
-        elif touched := part.follow_unless_calm(move, time, shard.follow_calm_move):
-            shard.follow(touched, LastLook())
+        if isinstance(cut, MoveCut) and shard.is_unwatched(part.name_of_service(cut.service)):
+            if touched := part.follow_unless_calm(cut, time, shard.follow_calm_move):
+                shard.follow(touched, LastLook())
+        else:
+            look = shard.before_patch(decode_patch(cut.patch) if isinstance(cut, MoveCut) else cut.patch)
+            shard.follow(part.follow(cut, time), look)
 
     def _after_a_failure(self, command: ShardCommand) -> ShardReply:
         shard, clock = self.shard, self.clock

@@ -1,6 +1,7 @@
 """What a `Cutter` tells a `Slice`. Every slot in these messages is the fleet's."""
 
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import NamedTuple, cast
 
 import msgspec
 
@@ -68,6 +69,14 @@ class Cut(msgspec.Struct, omit_defaults=True):
     """Its part of `Touched.displaced`."""
     is_first: bool = False
     """As in `Touched`."""
+
+
+def by_cut(cuts: dict[int, Cut]) -> list[tuple[Cut, Iterable[int]]]:
+    """Returns each cut with its consumers, for sending. One that all of them share is encoded, only once."""
+    shared = next(iter(cuts.values()), None)
+    if len(cuts) > 1 and len(set(map(id, cuts.values()))) == 1:
+        return [(cast(Cut, msgspec.Raw(msgspec.msgpack.encode(shared))), cuts)]
+    return [(cut, [consumer]) for consumer, cut in cuts.items()]
 
 
 class MoveCut(NamedTuple):

@@ -75,6 +75,9 @@ class Slice:
     def fleet_slot(self, of: Subject, own_slot: int) -> int:
         return self._to_fleet[of].item(own_slot) if of in self._to_fleet else own_slot
 
+    def name_of_service(self, fleet_slot: int) -> str:
+        return self.world.catalog.services[self.own_slot("service", fleet_slot)]
+
     def own_numbers(self, fleet_series: Numbers) -> Numbers:
         """`STRAY` for a series whose subject the slice lacks, or whose signal the policy does not declare."""
         return fleet_series if self.is_whole else self.inward.of(fleet_series)

@@ -26,7 +26,7 @@ from galewatch.native.deal import CONSUMERS_MAX
 from galewatch.policy.inventory import Patch
 from galewatch.policy.patching.mover import Moved, Mover
 from galewatch.policy.slices.audience import ByGroup, consumers_in
-from galewatch.policy.slices.cut import Cut
+from galewatch.policy.slices.cut import Cut, by_cut
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.world import Edit, World, split_key
 from galewatch.replica.beliefs.steps import BeliefStep
@@ -127,9 +127,11 @@ class _RoutingTable:
             steps.append(encoded)
 
     def give(self, cuts: dict[int, Cut], at: Edit | FeedUpdate) -> None:
-        for number, cut in cuts.items():
-            self.steps[number].append(BeliefStep(at.position, at.time, cut))
-            self.arrived += cut.arrived
+        for cut, numbers in by_cut(cuts):
+            step = BeliefStep(at.position, at.time, cut)
+            for number in numbers:
+                self.steps[number].append(step)
+        self.arrived += [name for cut in cuts.values() for name in cut.arrived]
 
     def give_move(self, edit: Edit, moved: Moved) -> None:
         service, joined, _, touched = moved
