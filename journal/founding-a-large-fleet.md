@@ -61,6 +61,8 @@ The rations already grew with the fleet.
 
 ## What stands in the way now
 
+[Packed names](packed-names.md) and [snapshots by an undo log](snapshots-by-undo-log.md) have since changed much of this, and say what is left.
+
 - **The dealer and the feeder still hold every description,** and every name as a Python string. At ten times, of 340 MB, names and their dictionary are 100, the tables of series 60, and the rest is 64-bit columns. No one change halves it.
   Each gateway has its own names, and the dealer and the feeder are two programs.
 - **A seal stops the dealer for a third of a second at the Target,** and then competes for the interpreter for three. A forked child would avoid the pause, but by my estimate the parent's page faults would cost more.

@@ -44,12 +44,12 @@ These are from `benchmarks/scale/large_fleet.py` at a hundred times, at a gauge 
 | The catalog grows by a quarter: the dealer; the feeder | 1.0; 2.9 | 0.11 to 0.36; 0.5 |
 | A dealer opens the arbiter | 19 | 3 to 5 |
 | It opens 32 shards | 21 | 17 to 18 |
-| It folds the founding | 148 | FOUND100 |
+| It folds the founding | 148 | 75 to 83 |
 | An epoch in the dealer, with its messages | 2.0 without them | 3.2 at first, and then 1.9 to 2.3 |
 | An epoch in the feeder, with its messages | 0.6 without them | 1.1 to 1.6 |
 | The feeder opens a worker's share | 0.7 | 0.6 to 1.0, with the bits by which the worker picks its rows |
 
-The figures for growth are of `World.grow` alone, where the earlier ones were of a whole round.
+The figures for growth are of `World.grow` alone, where the earlier ones were of a whole round. A whole round of the dealer's, in which a catalog with no spare slots first grew, still took 0.83 s.
 
 ## What stands in the way now
 

@@ -1,5 +1,7 @@
 # Ten thousand patches a second
 
+[Moves without decoding](moves-without-decoding.md) has since replaced the runs that this entry describes.
+
 ## The problem
 
 The Target has 4,000,000 services and 10,000 patches a second. The dealer and the feeder each apply every patch to a whole `World`, on one thread that also deals the events.
