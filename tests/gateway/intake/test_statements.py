@@ -10,6 +10,7 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.gateway.intake import costs
+from galewatch.gateway.intake.admission import Admission
 from galewatch.gateway.intake.costs import CostEstimator
 from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import FrameBatch
@@ -161,6 +162,25 @@ def test_3000_of_the_dearest_statements_a_second_are_taken_after_a_burst_of_50_0
     book, work_s = ration.StatementRation().book, {account: size * (costs.WORK_S[account] + dearest_s)}
     times = [0.0] * (50_000 // size) + [n * size / 3000 for n in range(1, 600 * 3000 // size)]
     assert not any(isinstance(book(work_s, time), Declined) for time in times)
+
+
+@pytest.mark.parametrize(
+    ("series", "account", "per_s", "is_taken"),
+    [
+        (260_000, "fact", 40_000, False),
+        (1_200_000, "fact", 40_000, True),
+        (260_000, "deploy", 30_000, False),
+        (26_000_000, "deploy", 30_000, True),
+        (260_000_000, "deploy", 200_000, False),
+    ],
+)
+def test_the_ration_grows_with_the_fleet_as_far_as_its_shards_do(series, account, per_s, is_taken):
+    admission, book = Admission(), ration.StatementRation().book
+    admission.resize(series, gateways=5)
+    each_s = {"fact": costs.WORK_S["fact"], "deploy": costs.WORK_S["deploy"] + costs.NEW_VERSION_S}[account]
+    cost = costs.Cost(per_s, statements_s={account: per_s * each_s})
+    turns = [book(admission.to_book(FLOOD, cost, second), second) for second in range(120)]
+    assert (turns == [0] * 120) == is_taken
 
 
 def test_a_new_version_costs_more_than_a_repeat_until_it_has_been_stored():

@@ -17,6 +17,7 @@ from collections.abc import Hashable
 
 import msgspec
 
+from galewatch.cluster.sizing import SERIES_PER_SHARD, SHARDS_MAX
 from galewatch.gateway.intake.costs import Cost
 from galewatch.gateway.intake.shares import SENDERS_MAX, SenderShares
 from galewatch.gateway.intake.window import BURST_MIN, LEAST_PER_S, STALE_S, FoldWindow
@@ -59,6 +60,8 @@ class Admission:
         self.window, self._shares = FoldWindow(), SenderShares(RESERVE_PER_S)
         self._statement_shares = defaultdict[str, SenderShares](lambda: SenderShares(RESERVE_PER_S))
         self._gateways, self._held_bytes = 1, 0
+        self._shards = 1.0
+        """A fleet of this size is given so many shards, which fold statements side by side."""
         self._text_paid_at: dict[Hashable, float] = {}
         """When each sender's share will have covered the text that it has sent."""
         self._arrivals, self._queues = deque[Ticket](), dict[Hashable, deque[Ticket]]()
@@ -72,7 +75,7 @@ class Admission:
 
     def resize(self, series: int, gateways: int) -> None:
         """Takes the numbers of the fleet's series and of the whole cluster's gateways."""
-        self._gateways = gateways
+        self._gateways, self._shards = gateways, min(max(1.0, series / SERIES_PER_SHARD), SHARDS_MAX)
         self.window.resize(series, gateways)
 
     def refusal_unread(self, sender: Hashable, size: int, now: float) -> str | None:
@@ -104,10 +107,11 @@ class Admission:
         """Returns the statements that need a turn from the leader (`log/raft/ration.py`) before `admit`.
 
         One body of statements can take a gate seconds, so gateways must not each let one in at once.
+        The time that is booked is one shard's, so the ration grows with the fleet.
         """
-        work_per_s = RESERVE_PER_S * self._gateways / UNBOOKED_SHARE
+        work_per_s = RESERVE_PER_S * self._gateways / UNBOOKED_SHARE / self._shards
         return {
-            role: work_s
+            role: work_s / self._shards
             for role, work_s in (cost.statements_s or {}).items()
             if not self._statement_shares[role].take(sender, round(work_s * work_per_s), now)
         }

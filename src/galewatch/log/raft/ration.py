@@ -14,7 +14,7 @@ import msgspec
 from galewatch.log.requests import Declined
 
 SHARES = {"fact": 0.2, "deploy": 0.3}
-"""Of a gate's time, by account: 3,000 a second of the dearest. The rest is for decisions."""
+"""Of each shard's time, by account: 3,000 a second of the dearest. The rest is for decisions."""
 CREDIT_S = 7.0
 """After a quiet spell, what an account earns in this time need not wait."""
 PATIENCE_S = 10.0
