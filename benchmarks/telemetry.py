@@ -1,6 +1,6 @@
 """What each way in costs: the same events as JSON Lines, remote write and OTLP, to five local machines.
 
-    python benchmarks/telemetry.py [--rate 60000] [--seconds 30] [--decode-only]
+    python benchmarks/telemetry.py [--rate 60000] [--seconds 30] [--backlog]
 
 The load is open-loop, and a request's latency counts from when it was due. Every series of the full fleet
 reports a healthy value in turn, so this measures the cost of evidence, not of decisions.
@@ -10,33 +10,27 @@ import argparse
 import asyncio
 import functools
 import gzip
+import itertools
 import random
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import cramjam
 import msgspec
 import numpy as np
-from google.protobuf import json_format
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.client.access import Access
-from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.ingest.directory import Directory
-from galewatch.ingest.otlp import decode_metrics
-from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
-from galewatch.ingest.series import SeriesReader
-from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.policy.world import World
+from galewatch.ingest.remote_write import WriteRequest
 from galewatch_lab.bench.local import LocalCluster, statuses
 from galewatch_lab.bench.usage import measure
 from galewatch_lab.fleet.inventory import Fleet
 
 BATCH = 2000  # Prometheus's default.
+PROMETHEUS_SHARDS = 50  # Its default `max_shards`.
 WARM_UP_S = 3
 HEALTHY_BELOW = {"error_rate": 0.015, "latency_ms": 280, "hw_errors": 0, "quota_used": 0.95}
 
@@ -98,10 +92,6 @@ def as_otlp(batch):
     return gzip.compress(otlp_message(batch).SerializeToString(), 1)
 
 
-def as_otlp_json(batch):
-    return json_format.MessageToJson(otlp_message(batch), indent=None).encode()
-
-
 AGENT = "Prometheus/3.5.0"
 PROTOBUF = {"Content-Type": "application/x-protobuf"}
 FORMATS = {
@@ -117,45 +107,6 @@ FORMATS = {
 
 def encode(name, start, rate, number):
     return FORMATS[name][0](samples(number, start, rate))
-
-
-def time_decoders():
-    """From a body to numbered rows, for every series of the fleet: at first sight, and in a later round."""
-    policy, inventory, known = parse_policy(default_policy_text()), fleet()[0], Directory()
-    known.update(
-        {host.id: () for host in inventory.hosts}, {service.id: {} for service in inventory.services}
-    )
-    index, rules = (
-        SeriesIndex(
-            World.of(policy, parse_inventory(msgspec.json.encode(inventory))).catalog, policy.signals
-        ),
-        RuleDetector(),
-    )
-    batches = [list(samples(number, time.time(), 60_000)) for number in range(len(fleet()[1]) // BATCH)]
-    for name, write, decode in [
-        ("JSON Lines", as_json_lines, None),
-        ("remote write", as_remote_write, functools.partial(decode_remote_write, rules=rules, agent=AGENT)),
-        (
-            "OTLP protobuf",
-            as_otlp,
-            lambda body, reader: decode_metrics(gzip.decompress(body), reader, as_json=False),
-        ),
-        ("OTLP JSON", as_otlp_json, functools.partial(decode_metrics, as_json=True)),
-    ]:
-        bodies, reader, costs = list(map(write, batches)), SeriesReader(policy, known), []
-        for _ in range(4):
-            before = time.process_time()
-            for body in bodies:
-                if decode:
-                    (collected := decode(body, reader)).rows(index, known)
-                    collected.labelling.confirm(1)
-                else:
-                    index.rows_of_lines(body)
-            costs.append((time.process_time() - before) / len(bodies) / BATCH * 1e6)
-        print(
-            f"{name:14} {costs[0]:6.2f} us an event at first, then {np.median(costs[1:]):5.2f},"
-            f" {len(bodies[0]) / BATCH:4.0f} bytes"
-        )
 
 
 async def run(name, bodies, rate, cluster):
@@ -200,6 +151,35 @@ async def run(name, bodies, rate, cluster):
     )
 
 
+async def replay_an_hour(rate, seconds):
+    """Prometheus replays through one URL, as fast as its shards get answers."""
+
+    async def keep_sending(until):
+        while time.time() < until:
+            async with session.post(url + path, data=next(bodies), headers=headers) as response:
+                answers[response.status] += 1
+            await asyncio.sleep(0.03 * (response.status == 503))
+
+    (_, path, headers), began = FORMATS["remote write"], time.time() - 3600
+    every = [encode("remote write", began, rate, number) for number in range(len(fleet()[1]) // BATCH)]
+    with tempfile.TemporaryDirectory() as folder:
+        async with LocalCluster(Path(folder) / "cluster") as cluster:
+            await cluster.init(fleet()[0], actuator=None)
+            await cluster.start_all()
+            access, bodies, answers = Access.load(cluster.client), itertools.cycle(every), Counter()
+            url = access.urls["n1"]
+            async with access.session(timeout_s=60) as session:
+                while answers[204] < len(every):  # The first sight of a series costs more.
+                    await asyncio.gather(*(keep_sending(time.time() + 1) for _ in range(4)))
+                answers.clear()
+                await asyncio.gather(*(keep_sending(time.time() + seconds) for _ in range(PROMETHEUS_SHARDS)))
+    per_s = answers[204] * BATCH / seconds
+    print(f"{per_s:,.0f} samples/s, with {answers[503]} refusals.", end=" ")
+    print(
+        f"An hour takes {60 * rate / (per_s - rate):.1f} minutes." if per_s > rate else "It never catches up."
+    )
+
+
 async def compare(rate, seconds):
     for name in FORMATS:
         with tempfile.TemporaryDirectory() as folder:
@@ -217,9 +197,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rate", type=int, default=60_000, help="events a second")
     parser.add_argument("--seconds", type=int, default=30)
-    parser.add_argument("--decode-only", action="store_true", help="time the decoders, with no cluster")
+    parser.add_argument("--backlog", action="store_true", help="time a sender that replays an hour")
     options = parser.parse_args()
-    if options.decode_only:
-        time_decoders()
-    else:
-        asyncio.run(compare(options.rate, options.seconds))
+    asyncio.run((replay_an_hour if options.backlog else compare)(options.rate, options.seconds))

@@ -13,7 +13,6 @@ import sys
 import time
 
 import msgspec
-import numpy as np
 from telemetry import AGENT, as_otlp, as_remote_write, fleet, samples
 
 from galewatch.evidence.frames.frame import pack_frame
@@ -86,6 +85,16 @@ class Gateway:
         self.reader, self.rules = SeriesReader(POLICY, self.directory, {}, self.routes), RuleDetector()
         self.estimator = CostEstimator()
 
+    def take(self, name, bodies):
+        """Returns the CPU time, and the bytes of the frames."""
+        began, stored = time.process_time(), 0
+        for body in bodies:
+            rows = getattr(self, name)(body)
+            assert not rows.unmatched and not rows.packed_unmatched
+            self.estimator.note_stored(self.estimator.estimate(rows, POLICY.signals))
+            stored += len(pack_frame([rows]))
+        return time.process_time() - began, stored
+
     def json_lines(self, body):
         return (
             self.routes.rows_of_lines(self.index, body, self.site)
@@ -101,7 +110,8 @@ class Gateway:
 
     def query(self, body):
         query = Query("vector(0)", 15, 120, 15)
-        measured = query.measurements(elements_of(body), now := time.time())
+        elements = elements_of(body)
+        measured = query.measurements(elements, now := elements[0].value[0])
         return self._rows(decode_answer("error_rate", measured, self.reader, now, site=self.site or ""))
 
     def _rows(self, collected):
@@ -117,7 +127,10 @@ def main(words):
     now = time.time()
     few = [sample for number in range(10) for sample in samples(number, now, 60_000)][:EVENTS]
     every = {"few": few, "kubernetes": list(with_kubernetes_labels(few))}
-    print(f"{'':44} us an event: new  later    due   bytes in  stored")
+    print(
+        f"{'for each event:':40}",
+        *map("{:>9}".format, ("us new", "us later", "us due", "B sent", "B stored")),
+    )
     for site in None, SITE:
         gateway = Gateway(site)
         for (name, encode), labels, size in itertools.product(FORMATS.items(), every, (20, 2000)):
@@ -126,22 +139,15 @@ def main(words):
                 continue
             events = [sample for sample in every[labels] if name != "query" or sample[0] == "error_rate"]
             events = events[: 200 * size]
-            bodies = [encode(events[start : start + size]) for start in range(0, len(events), size)]
-            gateway.forget()
-            costs, stored = [], 0
-            for _ in range(ROUNDS):
-                began, stored = time.process_time(), 0
-                for body in bodies:
-                    rows = getattr(gateway, name)(body)
-                    gateway.estimator.note_stored(gateway.estimator.estimate(rows, POLICY.signals))
-                    stored += len(pack_frame([rows]))
-                costs.append((time.process_time() - began) / len(events) * 1e6)
-                assert not rows.unmatched and not rows.packed_unmatched
-            sizes = sum(map(len, bodies)) / len(events), stored / len(events)
-            print(
-                f"{row:52} {costs[0]:7.2f} {np.min(costs[1:]):6.2f} {sizes[0]:10.0f} {sizes[1]:7.0f}",
-                flush=True,
+            bodies, due_bodies = (
+                [encode(dated[start : start + size]) for start in range(0, len(events), size)]
+                for dated in (events, [(*sample[:2], sample[2] + 1000, sample[3]) for sample in events])
             )
+            gateway.forget()
+            (new_s, _), *later = (gateway.take(name, bodies) for _ in range(ROUNDS))
+            (later_s, stored), (due_s, _) = min(later), gateway.take(name, due_bodies)
+            figures = 1e6 * new_s, 1e6 * later_s, 1e6 * due_s, sum(map(len, bodies)), stored
+            print(f"{row:40}", *(f"{figure / len(events):9.2f}" for figure in figures), flush=True)
 
 
 if __name__ == "__main__":

@@ -34,7 +34,7 @@ class Departures:
         self._gap_s = GAP_FOR_EACH_GATEWAY_S * (gateways - ZONES)
 
     def stay_awake(self) -> None:
-        """A sender that waits for each answer before it sends again would lose two naps on every one."""
+        """A hurried patch waits for no departure, and its sender would lose three naps on every one."""
         self._watchful_until = time.monotonic() + WATCHFUL_S
 
     async def next(self) -> None:

@@ -275,8 +275,6 @@ class Intake:
             queue = lane.small if queued.is_small else lane.bulk
         if producer is not None:
             self._last_of_producer[producer] = lane, queue, queued
-        if queued.is_hurried:
-            self._departures.stay_awake()
         queue.append(queued)
         lane.notifier.notify()
 
