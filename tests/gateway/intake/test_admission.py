@@ -165,10 +165,10 @@ def test_a_patch_waits_for_the_same_window_and_is_refused_before_it_is_stored():
         backend.gates.append = mock.AsyncMock(return_value=Appended(1, [BatchStored(1, 1)]))
         backend.gates.answer_to = mock.AsyncMock()
         running = asyncio.create_task((gateway := intake.Intake(backend)).run())
-        await gateway.store_patch("ann", None, window.BURST_MIN, False, 2)
+        await gateway.store_patch("ann", None, None, window.BURST_MIN, False, 2)
         with pytest.raises(Unavailable, match="overloaded"):
-            await gateway.store_patch("ann", None, 2 * window.BURST_MIN, False, 2)
-        await gateway.store_patch("bob", None, 100, False, 2)
+            await gateway.store_patch("ann", None, None, 2 * window.BURST_MIN, False, 2)
+        await gateway.store_patch("bob", None, None, 100, False, 2)
         running.cancel()
 
     backend = StuckGates()

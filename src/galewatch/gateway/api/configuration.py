@@ -187,7 +187,8 @@ async def _replace(request: web.Request, configure: records.Configure, text: byt
 async def patch_inventory(request: web.Request) -> web.Response:
     author, (producer, seq) = await authorize_for_now(request, "operate"), numbering(request)
     key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
-    intake, sender = request.app[INTAKE], hash((author, request.remote, producer, "patches"))
+    # A source may patch under hundreds of producers' names, and must not get a share for each.
+    intake, sender = request.app[INTAKE], (author, request.remote)
     intake.crowding.admit(producer, began := time.monotonic())
     text = await read_body(request, PATCH_BYTES_MAX)
     with intake.room_for(sender, len(text)):
@@ -206,11 +207,11 @@ async def patch_inventory(request: web.Request) -> web.Response:
         record, resend = refused(change, fault) if fault else change, bool(producer or key)
         try:
             authorize(request, "operate")  # Again, by the copy that the basis speaks of.
-            answer = await intake.store_patch(sender, record, len(text), resend, patience_s)
+            answer = await intake.store_patch(sender, producer, record, len(text), resend, patience_s)
         except Outdated:
             await check_tokens(request)
             authorize(request, "operate")
-            answer = await intake.store_patch(sender, record, len(text), resend, patience_s)
+            answer = await intake.store_patch(sender, producer, record, len(text), resend, patience_s)
     intake.crowding.answered(producer, time.monotonic() - began)
     return json_response(Patched(answer.position))
 

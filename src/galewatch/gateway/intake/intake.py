@@ -162,11 +162,17 @@ class Intake:
         return verdict
 
     async def store_patch(
-        self, sender: Hashable, record: records.Record, size: int, resend: bool, patience_s: float
+        self,
+        sender: Hashable,
+        producer: str | None,
+        record: records.Record,
+        size: int,
+        resend: bool,
+        patience_s: float,
     ) -> OrderAnswer:
         """Returns the gates' answer. It may raise `Outdated`, if the tokens change meanwhile."""
         gates, basis = self._backend.gates, self._backend.tokens.basis
-        with self._serial_senders.request(sender) as is_hurried:
+        with self._serial_senders.request((sender, producer)) as is_hurried:
             work = (await self._admit(sender, cost_of_patch(size))).work
             try:
                 if is_hurried:
