@@ -170,3 +170,15 @@ def test_notices_from_before_their_signal_was_renamed_can_be_grafted():
     forgetful = log.amnesiac()
     assert log.round(forgetful, log.replica()).repaired == 1
     assert [notice.version for notice in forgetful.beliefs.observations.notices("s0")][1:] == ["v2"]
+
+
+def test_a_delta_has_no_rows_that_only_its_senders_policy_can_read():
+    """Its receiver may be on the other side of an edit, and have tables of another shape."""
+    log = eventful()
+    inventory = log.replica().beliefs.world.topology.inventory()
+    moved, *others = inventory.services
+    log.edit(
+        inventory=replace(inventory, services=[replace(moved, hosts=[*moved.hosts[1:], "h30"]), *others])
+    )
+    (period,) = Delta.of(log.replica().beliefs, log.series("deploy", service="s0")).ledger.departed
+    assert period.unpacked().traces["service_errors"]

@@ -37,18 +37,14 @@ class Delta(msgspec.Struct, frozen=True):
     facts: Facts = ()
     notices: tuple[DeployNotice, ...] = ()
     ledger: VersionLedger = BLANK
+    """It needs no table to be read, since the receiver may have another policy by now."""
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
         observations, own = beliefs.observations, beliefs.part.own_number(series)
         facts, notices = observations.facts.get(own, ()), observations.histories.by_series.get(own, ())
-        return cls(
-            series,
-            observations.changed_at(own),
-            facts,
-            notices,
-            observations.histories.ledgers.get(own, BLANK),
-        )
+        ledger = observations.histories.pasts.detached(observations.histories.ledgers.get(own, BLANK))
+        return cls(series, observations.changed_at(own), facts, notices, ledger)
 
     @property
     def statements(self) -> list[Statement]:
