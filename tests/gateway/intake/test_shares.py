@@ -71,6 +71,14 @@ def test_a_new_flood_leaves_what_the_modest_were_taking():
     assert reserved(shares, 2, {MODEST: 12_000}) == {MODEST: 12_000}
 
 
+def test_senders_that_grow_at_once_leave_room_for_the_smallest():
+    shares = SenderShares(RESERVE_PER_S)
+    for flood in FLOOD, FLOOD + 10:
+        for _ in range(100):
+            shares.take(flood, 1000, 1)
+    assert reserved(shares, 1, {MODEST: 3000}) == {MODEST: 3000}
+
+
 class StuckGates:
     """A backend whose log takes anything, and whose gates fold nothing until they are let go."""
 

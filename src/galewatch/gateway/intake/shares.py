@@ -28,8 +28,9 @@ class SenderShares:
             self._wanted_before = self._wanted if period == self._period + 1 else Counter()
             self._period, self._wanted = period, Counter()
             self._share_out()
-        wanted = max(self._wanted.get(sender, 0), self._wanted_before.get(sender, 0))
-        return self._left > 0 and wanted < self._share
+        # Nobody takes more than it leaves, so a sender that has just grown cannot shut out the smallest.
+        wanted = self._wanted.get(sender, 0)
+        return wanted < self._left and max(wanted, self._wanted_before.get(sender, 0)) < self._share
 
     def take(self, sender: Hashable, work: int, now: float) -> bool:
         """Counts a request, and returns whether it came out of the reserve."""
