@@ -49,6 +49,8 @@ In a slice, a calm move now takes 20 µs of the inventory's own work, and a host
 ## Wrong guesses
 
 - I expected moves to be the whole matter. As benched, the rare tenth costs 100 µs each, which is 10 µs a patch by itself. Their profile is flat: a hundred small calls of cold Python.
+- I took patches of several services for rare, and gave them the long way. Discovery sends just those, and ten updates in one patch went from 590 to 1,040 µs. `Patcher` now hands each item to the same kernel, which gave 660 against 610, with both on one crowded core.
+  One update that also brings a rollout is still dearer than it was: 110 µs against 76 in that comparison.
 - I first checked at a reopening that this release's allocator gave the noted slots. That would have failed for a release that numbers otherwise, and the test of that promise still passed, because its one patch grew the catalog. The slots are now dictated again, and the test has both cases.
 
 ## What stands in the way now

@@ -9,6 +9,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
+from galewatch.native.moves import DECLINED
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Instance, Patch, Service, Tenant, Update, decode_patch
 from galewatch.policy.partitions import PARTITIONS
@@ -62,6 +63,7 @@ def test_moves_give_the_same_world_and_the_same_cuts_as_patches_that_are_decoded
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 24))
     patches, draw, moves, with_lost_aliases = RandomPatches(seed), random.Random(seed), 0, 0
     decoded, moving = map(cutter_of, [patches.first()] * 2)
+    decoded.world.topology.moves.apply = lambda *_: DECLINED  # Python reads all of its patches.
     mover = Mover(moving.world.topology)
     slices = [[Slice.open(decoded.opening(consumer)) for _ in range(2)] for consumer in range(3)]
     for time in range(0, 6000, 10):

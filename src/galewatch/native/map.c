@@ -162,7 +162,7 @@ static void mark_unseen(Map *map, List *unseen, int64_t slot) {
 //   request   service, flags, how many are given and removed, | host, id, is ready + 2 * (wanted slot + 1) |..., ids...
 //   `out`     four counts, an outcome, left..., joined..., with another readiness..., newly named..., given...
 //
-// With HAS_ONLY_HOSTS each instance is just its host, and is ready. With FOLLOWS the outcome is that of
+// With HAS_ONLY_HOSTS each instance is just its host, and is ready. The outcome is that of
 // `placement_follow`. It returns the length of `out`, or a negative number and has then changed nothing.
 int64_t map_place(Map *map, const int64_t *request) {
     int64_t service = request[0], flags = request[1], count = request[2], width = width_of(request);
@@ -216,11 +216,9 @@ int64_t map_place(Map *map, const int64_t *request) {
     }
 
     int64_t *out_end = append(append(append(append(left.items + left.count, joined), readied), named), slots);
-    int64_t moved = left.count + joined.count, outcome = DONE;
-    if (flags & FOLLOWS) {
-        append(out_end, (List){left.items, moved + readied.count});
-        outcome = placement_follow(map->placement, (uint64_t *)out_end, moved, moved + readied.count);
-    }
+    int64_t moved = left.count + joined.count;
+    append(out_end, (List){left.items, moved + readied.count});
+    int64_t outcome = placement_follow(map->placement, (uint64_t *)out_end, moved, moved + readied.count);
     memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, OUT_HEAD * sizeof outcome);
     return out_end - map->out;
 }

@@ -6,7 +6,7 @@
 #include "snapshots.h"
 
 enum { BLANK = -1, UNSEEN = -2 };  // In place of a rank. Only a live instance that is being compared is unseen.
-enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2, FOLLOWS = 4 };
+enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2 };
 enum { HEAD = 4, OUT_HEAD = 5 };  // The numbers at the head of a request, and of its answer.
 enum { NO_BLANK_SLOT = -1, OUT_IS_TOO_SHORT = -2, BAD_REQUEST = -3 };
 

@@ -17,7 +17,7 @@ from galewatch.native.library import Integers, address, kernel
 from galewatch.native.snapshots import UndoLog
 from galewatch.native.texts import Texts, hash_of
 
-IS_UPDATE, HAS_ONLY_HOSTS, FOLLOWS = 1, 2, 4
+IS_UPDATE, HAS_ONLY_HOSTS = 1, 2
 """The flags of a request, which `map_place` describes."""
 _BLANK, _NO_BLANK_SLOT, _OUT_IS_TOO_SHORT = -1, -1, -2
 _OUT_LENGTH_MIN = 1024

@@ -211,7 +211,6 @@ int64_t moves_apply(Moves *moves, const uint8_t *patch, int64_t length, bool is_
         return UNDESCRIBED;
     if (!(request[1] & HAS_ONLY_HOSTS) && (moves->ids->room < length || moves->versions->room < length))
         return TEXTS_NEED_ROOM;
-    request[1] |= FOLLOWS;
     int64_t outcome = map_place(moves->map, request);
     if (outcome >= 0) follow_texts(moves);
     return outcome;

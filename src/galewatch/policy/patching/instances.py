@@ -1,60 +1,67 @@
 """Gives a service the instances that a patch lists.
 
-`native/map.c` compares them with those that it has, and numbers them. All that has text is done here: ids,
-versions and aliases.
+`native/moves.c` reads them, and `native/map.c` compares them with those that the service has, and numbers
+them. Aliases, censuses and changes of version are followed here.
 """
 
 from collections.abc import Mapping, Sequence
+from typing import cast
 
-from galewatch.native.map import HAS_ONLY_HOSTS, IS_UPDATE, Placed
-from galewatch.native.moves import HAS_OTHER_TEXTS, TEXTS
+import msgspec
+
+from galewatch.native.map import IS_UPDATE, Placed
+from galewatch.native.moves import DECLINED, HAS_OTHER_TEXTS, TEXTS
 from galewatch.native.texts import hash_of
 from galewatch.policy.catalog import BLANK, Naming
 from galewatch.policy.inventory import Instance, Service, Update, decode_patch
 from galewatch.policy.topology import Census, Move, Topology, Touched, recounted
 
+_encode = msgspec.msgpack.Encoder().encode
 
-def place_service(
-    topology: Topology, slot: int, service: Service, flags: int, touched: Touched, is_move: bool
-) -> None:
+
+def place_service(topology: Topology, slot: int, service: Service, touched: Touched, is_move: bool) -> None:
     """`is_move` says that the service is in the inventory both before and after the patch."""
-    _place(
-        topology,
-        request_for_service(topology, slot, service, flags),
-        service.instances or (),
-        touched,
-        is_move,
-    )
+    _place(topology, slot, service, touched, is_move)
     topology.listed.put(slot, service.instances is not None)
 
 
-def place_update(topology: Topology, slot: int, update: Update, flags: int, touched: Touched) -> None:
-    request, catalog = request_for_update(topology, slot, update, flags), topology.catalog
-    left, joined = _place(topology, request, update.instances, touched, is_move=True)
+def place_update(topology: Topology, slot: int, update: Update, touched: Touched) -> None:
+    left = _place(
+        topology, slot, Update(update.service, update.instances, update.remove), touched, is_move=True
+    )
     if left and (aliases := topology.aliases.of_services.held.get(update.service)):
-        # The service's list of instances may have yet to follow the patch.
-        known = *topology.instances["service"].list_of(slot), *joined
-        hosts = {
-            catalog.hosts[catalog.instance_hosts[each]] for each in known if topology.ranks[each] != BLANK
-        }
+        catalog, running = topology.catalog, topology.instances["service"].of(slot)
+        hosts = set(catalog.hosts.take(catalog.instances["host"].take(running)))
         staying = {alias: host for alias, host in aliases.items() if host in hosts}
         give_aliases(topology, update.service, update.service, staying, touched)
 
 
-def request_for_service(topology: Topology, slot: int, service: Service, flags: int) -> list[int]:
-    """Returns what `map_place` takes. It raises `KeyError` for a host that is not in the inventory."""
-    if (instances := service.instances) is None:
-        if not (service.gone or topology.slots.dictated):
-            hosts = map(topology.targets["host"].__getitem__, service.hosts)
-            return [slot, flags | HAS_ONLY_HOSTS, len(service.hosts), 0, *hosts]
-        gone = set(service.gone)
-        instances = tuple(Instance("", host, ready=host not in gone) for host in service.hosts)
-    return [slot, flags, len(instances), 0, *_in_full(topology, slot, instances)]
+def _place(
+    topology: Topology, slot: int, item: Service | Update, touched: Touched, is_move: bool
+) -> list[int]:
+    """Returns the instances that left."""
+    census, placed = None if topology.is_brief else topology.census(slot), cast(Placed | int, DECLINED)
+    if not (topology.slots.dictated or (isinstance(item, Service) and item.gone)):
+        placed = topology.moves.apply(
+            _encode({"updates" if isinstance(item, Update) else "services": [item]}), True
+        )
+    if isinstance(placed, int):  # The kernel reads only short lists of plain names.
+        placed = topology.slots.instances.place(_request(topology, slot, item))
+        for instance in placed[1]:
+            topology.instance_versions[instance] = None
+    follow_placed(topology, slot, census, placed, item.instances or (), touched, is_move)
+    return placed[0]
 
 
-def request_for_update(topology: Topology, slot: int, update: Update, flags: int) -> list[int]:
-    given, counts = _in_full(topology, slot, update.instances), (len(update.instances), len(update.remove))
-    return [slot, flags | IS_UPDATE, *counts, *given, *map(hash_of, update.remove)]
+def _request(topology: Topology, slot: int, item: Service | Update) -> list[int]:
+    """Returns what `map_place` takes."""
+    if isinstance(item, Update):
+        given, counts = _in_full(topology, slot, item.instances), (len(item.instances), len(item.remove))
+        return [slot, IS_UPDATE, *counts, *given, *map(hash_of, item.remove)]
+    if (instances := item.instances) is None:
+        gone = set(item.gone)
+        instances = tuple(Instance("", host, ready=host not in gone) for host in item.hosts)
+    return [slot, 0, len(instances), 0, *_in_full(topology, slot, instances)]
 
 
 def _in_full(topology: Topology, service: int, instances: Sequence[Instance]) -> list[int]:
@@ -67,18 +74,6 @@ def _in_full(topology: Topology, service: int, instances: Sequence[Instance]) ->
             wanted = dictated.pop(("instance", (service, hosts[instance.host], instance.id)), BLANK)
             numbers[3 * at + 2] += 2 * (wanted + 1)
     return numbers
-
-
-def _place(
-    topology: Topology, request: list[int], listed: Sequence[Instance], touched: Touched, is_move: bool
-) -> tuple[list[int], list[int]]:
-    """Returns the instances that left, and those that joined."""
-    census = None if topology.is_brief else topology.census(request[0])
-    left, joined, *_ = placed = topology.slots.instances.place(request)
-    for slot in filter(topology.instance_versions.is_set, joined):
-        topology.instance_versions[slot] = None
-    follow_placed(topology, request[0], census, placed, listed, touched, is_move)
-    return left, joined
 
 
 def listed_if_needed(topology: Topology, patch: bytes, given: list[int]) -> Sequence[Instance]:

@@ -8,7 +8,6 @@ import numpy as np
 import xxhash
 from msgspec import UNSET
 
-from galewatch.native.map import FOLLOWS
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.inventory import Host, Patch, Rollout, Service, Tenant, Update
 from galewatch.policy.patching.instances import give_aliases, place_service, place_update
@@ -29,24 +28,18 @@ Key = TypeVar("Key")
 class Patcher:
     """Applies one patch that has passed `check_references`, once the catalog has room for it."""
 
-    __slots__ = "_catalog", "_flags", "_of_tenants", "_targets", "_topology", "_touched"
+    __slots__ = "_catalog", "_of_tenants", "_targets", "_topology", "_touched"
 
     def __init__(self, topology: Topology, touched: Touched) -> None:
         self._topology, self._touched = topology, touched
         self._catalog, self._targets = topology.catalog, topology.targets
         self._of_tenants: list[tuple[int, int]] = []
-        """Each tenant with a service that it has gained or lost. The adjacencies are changed last."""
-        self._flags = 0
-        """For the requests that place instances."""
+        """Each tenant with a service that it has gained or lost. Their lists are changed last."""
 
     def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
         """A slice is told the `new_groups`, since it has all the fleet's and only some of its services."""
         topology, touched, groups_before = self._topology, self._touched, len(self._topology.groups)
         remove = patch.remove
-        if len(patch.services) + len(patch.updates) == 1 and not remove.services:
-            self._flags = (
-                FOLLOWS  # That saves a call. With more services, hosts' lists would be copied often.
-            )
         for group in new_groups:
             self._add_group(group)
         for service in patch.services:
@@ -64,10 +57,6 @@ class Patcher:
             self._update(update)
         if remove.services or remove.hosts or remove.tenants:
             self._remove_all(patch)
-        if not self._flags and (
-            (moved := touched.left["instance"] + touched.joined["instance"]) or touched.readiness
-        ):
-            topology.placement.follow(moved, touched.readiness)
         if self._of_tenants:
             topology.tenants_services.toggle(self._of_tenants)
         if groups_before == 1 and touched.new_groups:
@@ -128,7 +117,7 @@ class Patcher:
             topology.versions[slot], nothing = "", Service(name, "", "", (), "")
             self._set_extras(slot, nothing)
             self._set_tenant(slot, BLANK)
-            place_service(topology, slot, nothing, self._flags, self._touched, is_move=False)
+            place_service(topology, slot, nothing, self._touched, is_move=False)
         elif of == "host":
             self._place_host(slot, "", True)
             self._set_host_aliases(name, ())
@@ -202,7 +191,7 @@ class Patcher:
         topology.moves.forget(slot)
         if has_extras:
             self._set_extras(slot, service)
-        place_service(topology, slot, service, self._flags, touched, not is_new)
+        place_service(topology, slot, service, touched, not is_new)
 
     def _set_extras(self, slot: int, service: Service) -> None:
         """The optional fields that hosts and tenants do not have."""
@@ -235,7 +224,7 @@ class Patcher:
             self._set_rollout(slot, update.rollout)
         if update.templates is not UNSET:
             self._set_templates(slot, update.templates)
-        place_update(self._topology, slot, update, self._flags, self._touched)
+        place_update(self._topology, slot, update, self._touched)
 
     def _set_templates(self, service: int, templates: dict[str, str]) -> None:
         topology = self._topology
