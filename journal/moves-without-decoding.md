@@ -36,7 +36,7 @@ These are from `benchmarks/scale/patch_rate.py` at ten times, with the old and t
 | Every patch a pod with an address, before; after | 83; 57 to 65 | 43; 34 |
 
 The changes within one row landed together, and were not timed apart. By the profile, overlapping the misses took the kernel from 6.6 to 3.9 µs. The dealer's figure for pods is from before each name was read only once.
-At a hundred times the dealer took 31 µs as benched, and 30 on the usual mix, where it had taken 58.
+At a hundred times the dealer took 31 µs as benched, and 30 on the usual mix, where it had taken 58. The feeder took 26 and 18, where it had taken 34 on the usual mix.
 
 In a slice, a calm move now takes 20 µs of the inventory's own work, and a host that joins or leaves about 30.
 

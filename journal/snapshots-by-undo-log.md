@@ -49,7 +49,7 @@ These are from `benchmarks/scale/large_fleet.py` at a hundred times, at a gauge 
 | An epoch in the feeder, with its messages | 0.6 without them | 1.1 to 1.6 |
 | The feeder opens a worker's share | 0.7 | 0.6 to 1.0, with the bits by which the worker picks its rows |
 
-The figures for growth are of `World.grow` alone, where the earlier ones were of a whole round. A whole round of the dealer's, in which a catalog with no spare slots first grew, still took 0.83 s.
+The figures for growth are of `World.grow` alone, where the earlier ones were of a whole round. A whole round of the dealer's, in which a catalog with no spare slots first grew, still took 0.5 to 0.8 s, and the feeder's took 0.7 to 1.4.
 
 ## What stands in the way now
 
