@@ -68,9 +68,10 @@ def test_each_persons_stop_stands_and_is_shown(cluster):
     assert answer == {"stopped": True, "lifted": [first], "stops": [second]}
     ok(cluster, "stop", "-m", "deploy")
     for _ in range(2):
-        ran = galewatch(cluster, "resume")
-        assert ran.code and "still stopped by bob (incident)" in ran.err and "--all" in ran.err
-    assert "Lifted the stop by bob (incident).\nResumed." in ok(cluster, "resume", "--all")
+        ran = galewatch(cluster, "resume", "--own")
+        assert ran.code and "stopped by bob (incident)" in ran.err
+    ok(cluster, "stop", "-m", "deploy")
+    assert "by bob (incident).\nLifted the stop by admin (deploy).\nResumed." in ok(cluster, "resume")
 
 
 def test_no_order_without_a_prefix_ends_a_hold_sooner(cluster):

@@ -40,6 +40,7 @@ def test_only_a_valid_id_token_of_a_listed_group_logs_in(cluster, issuer):
         *(issuer.sign(exp=time.time() - 3600), issuer.sign(exp=None), issuer.sign(email="admin")),
         *(issuer.sign(email=None), issuer.sign(email_verified=False), issuer.sign(email_verified="false")),
     ]
+    wrong += None, 5
     assert [log_in(cluster, id_token) for id_token in wrong] == [401] * len(wrong)
     assert [log_in(cluster, issuer.sign(groups=groups)) for groups in (["sales"], None, "payroll")] == [
         403

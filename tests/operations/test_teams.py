@@ -55,6 +55,11 @@ def test_a_scoped_token_reaches_only_its_own_targets_and_all_of_it_is_listed(clu
     assert [order["detail"] for order in listed[5:]] == others
     assert "tess  hold h299: refused (forbidden)" in ok(cluster, "orders", "--target", "h299")
 
+    sent_twice = {"name": "mine", "roles": ["read"], "key": "again", "reason": "a bot"}
+    assert [status("POST /v1/tokens", sent_twice) for _ in range(2)] == [403, 403]
+    since = cluster.lines(f"/v1/orders?by=tess&after={listed[-1]['position']}")
+    assert [order["reason"] for order in since] == ["a bot"]
+
     assert galewatch(cluster, "token", "create", "tess", "--role", "read").code == 2
     ok(cluster, "token", "revoke", "tess")
     about_it = cluster.lines("/v1/orders?target=tess")

@@ -44,7 +44,7 @@ COMMANDS = {
     },
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),
-        "resume": ("orders:resume", "Lift your stop."),
+        "resume": ("orders:resume", "Lift the stops."),
         "hold": ("orders:hold", "Keep every action off a target, a rack, a selection or an incident."),
         "release": ("orders:release", "Lift a hold."),
         "mode": ("orders:mode", "Set how one kind of action is carried out."),

@@ -114,20 +114,19 @@ async def _open_attempts(cluster: Path, token: str | None) -> list[dict[str, Any
 
 
 def resume(
-    everyones: Annotated[bool, Option("--all", help="Lift other people's stops too.")] = False,
+    own: Annotated[bool, Option("--own", help="Lift only your own stop.")] = False,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Lift your own stop or, if you gave none, every stop. Fails if actions are still stopped."""
-    order = {"reason": reason} | ({"all": True} if everyones else {})  # A gateway of 0.9.0 knows no `all`.
+    """Lift every stop, or with a team's token your own. Fails if actions are still stopped."""
+    order = {"reason": reason} | ({"own": True} if own else {})  # A gateway of 0.9.0 knows no `own`.
     answer = ask(cluster, token, "POST", "/v1/resume", order)
     for lifted in answer.get("lifted", ()):  # A cluster of 0.9.0 lists none.
         say(f"Lifted the stop by {_signed(lifted)}.")
     if answer["stopped"]:
         whose = "; ".join(map(_signed, answer["stops"]))
-        way_out = "`galewatch resume --all` lifts every stop, if your token is not limited to some targets"
-        raise InvalidInput(f"actions are still stopped by {whose}. {way_out}")
+        raise InvalidInput(f"actions are still stopped by {whose}")
     say("Resumed. Whatever still needs an action is decided again.")
 
 

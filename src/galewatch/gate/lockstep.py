@@ -114,6 +114,8 @@ class Answering(_Message, frozen=True):
     rulings: Rulings
     is_last: bool
     """No decider has asked anything or has anything to do, so the rulings need not be read."""
+    endings: list[tuple[str, str]] = []
+    """All deciders' `Proposal.endings`."""
 
 
 class PastBarrier(_Message, frozen=True):

@@ -115,6 +115,8 @@ class NeedStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For an item that `is_blind`: the log time since which it has been."""
     values: str = ""
     """For pages: what its firing premises read when `symptoms` last changed, as in `hw_errors=99`."""
+    failing_hosts: tuple[str, ...] = ()
+    """For incidents: the hosts on which a whole service's symptom fires. A rollback's are not given."""
     tally: VoteTally | None = None
     """Left out while the votes agree and are merely too few."""
 

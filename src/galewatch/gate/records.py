@@ -329,8 +329,8 @@ class Switch(Order, frozen=True, kw_only=True):
 
 class Stop(Switch, frozen=True):
     stopped: bool
-    spares_others: bool = False
-    """For a resume: if its sender has stopped actions too, it leaves other people's stops standing."""
+    only_own: bool = False
+    """For a resume: it lifts only its sender's own stop, as one with a scope always does."""
 
     @property
     def as_reason(self) -> str:

@@ -214,6 +214,11 @@ class Action(Declared, frozen=True, dict=True):
         return "service" if self.aimed_at == "instance" else self.aimed_at
 
     @property
+    def fails_on_hosts(self) -> bool:
+        """Tells whether a failed rack can explain its symptom. Only the replicas say so of a deploy's."""
+        return self.aimed_at != "tenant" and not self.reverts_deploy_within_s
+
+    @property
     def takes_host_out(self) -> bool:
         return self.target == "host" and not (self.stays_in_service or self.undoes)
 

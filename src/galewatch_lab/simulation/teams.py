@@ -36,7 +36,7 @@ class _Life(RoughLife):
             author = self._rng.choice(list(_SCOPES))
             record = replace(record, author=author, scope=_SCOPES[author], key=f"key {self.position}")
             if isinstance(record, records.Stop):
-                record = replace(record, spares_others=self._rng.random() < 0.7)
+                record = replace(record, only_own=self._rng.random() < 0.7)
             if isinstance(record, records.Approve | records.Resolve) and record.action in self.actions:
                 action = self.actions[record.action]
                 record = replace(record, subject=(action.of, action.target))

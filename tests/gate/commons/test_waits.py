@@ -1,11 +1,17 @@
 """`wait_for`: one action at a time at a site, and only once its newest samples show that it is well again."""
 
+import asyncio
+
 import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.portrait import portray
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
+from galewatch.gate.dealer.members import matches_in_steps
 from galewatch.gate.dealer.sites import inventory_in_steps, sizes
+from galewatch.gate.view.listings import Selector
+from galewatch.gateway.api.browse.search import find
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.sites.replacing import before_and_after
@@ -117,6 +123,41 @@ def test_a_need_pages_once_it_has_waited_with_no_action_ending(rig):
     assert "ceph_ok drain" not in rig.pages
     rig.wait(41)
     assert "ceph_ok drain" in rig.pages
+
+
+def test_the_page_ends_when_an_action_does_and_returns_only_after_another_whole_wait(rig):
+    for host in "h7", "h8", "h9":
+        rig.blocker(host)
+    rig.wait(101)
+    rig.ceph(0, 0, 0)
+    rig.vote("drain", "h7")
+    assert "ceph_ok drain" in rig.pages
+    rig.finish()
+    assert "ceph_ok drain" not in rig.pages
+    rig.wait(99)
+    assert "ceph_ok drain" not in rig.pages
+    rig.wait(2)
+    assert "ceph_ok drain" in rig.pages
+
+
+@pytest.mark.parametrize(
+    ("selector", "error"),
+    [(("team!=web",), "forbidden"), (("site!=east", "id=~.+"), "forbidden"), (("site!=east",), None)],
+)
+def test_only_a_token_for_the_whole_site_retracts_its_samples(rig, selector, error):
+    rig.ceph(2)
+    order = records.Retract("ceph", {"tenant": STAND_IN}, Retraction([], 1, rig.head), scope=(selector,))
+    assert rig.record(order).error == error
+
+
+def test_a_stand_in_takes_no_hold_and_no_service_and_is_not_found(rig):
+    assert rig.record(records.Hold("tenant", STAND_IN, True)).error == "invalid"
+    service = {"id": "odd", "group": "g0", "tenant": STAND_IN, "version": "v1", "hosts": ["h1"]}
+    assert "stands for a site" in rig.patch(services=[service]).message
+    topology = rig.gate.world.topology
+    tenants = list(topology.targets["tenant"])
+    assert sum(matches_in_steps(topology, Selector(0, "tenant", ("id=~.+",)))) == len(tenants) - 1
+    assert asyncio.run(find({"tenant": tenants}, "site", [], range(9))) == []
 
 
 def test_a_new_rule_does_not_trust_samples_from_before_it():

@@ -27,6 +27,8 @@ rules:
   reboots: {type: budget, action: reboot, per: fleet, share: 1, at_least: 1}
   attempts: {type: rate, actions: [replace], times: 1, per_s: 3600}
 """
+BOUNCE = b"  bounce: {target: service, when: [{condition: dead, is: firing, on_more_than: 0}]}\n"
+WITH_A_SERVICE_KIND = POLICY.replace(b"rules:", BOUNCE + b"rules:")
 RACKS = {rack: [f"{rack}{number}" for number in range(8)] for rack in "abc"}
 HOSTS = [host for hosts in RACKS.values() for host in hosts]
 SERVICES = [f"s{number}" for number in range(4)]

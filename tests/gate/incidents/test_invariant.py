@@ -16,7 +16,7 @@ from galewatch.gate.state.incident_views import IncidentsWanted
 from galewatch.gate.view.incidents import IncidentIndex
 from galewatch.log.entries import Kind
 from galewatch_lab.simulation.run import Scope, simulate
-from tests.gate.incidents.racks import HOSTS, POLICY, RACKS, RackRig, host_entry
+from tests.gate.incidents.racks import BOUNCE, HOSTS, POLICY, RACKS, RackRig, host_entry
 from tests.gate.layouts.test_layouts import Stop, check_layouts, sections_of
 
 SEEDS = range(*map(int, os.environ.get("GALEWATCH_INCIDENT_SEEDS", "0-8").split("-")))
@@ -29,6 +29,7 @@ EDITS = [
     (b"drain: {target: host, when", b"drain: {target: host, select: [team!=other], when"),
     (b"hw_errors, fires: {above: 10}", b"hw_errors, fires: {above: 20}"),
     (b"[replace]", b"[replace, reboot]"),
+    (b"rules:", BOUNCE + b"rules:"),
 ]
 
 
@@ -231,6 +232,7 @@ class Walk(RackRig):
         for old, new in self.rng.sample(EDITS, self.rng.randrange(3)):
             text = text.replace(old, new)
         self.configure(text)
+        self.record(records.SetMode("bounce", "approve", 100))
 
     def restart(self):
         self.gate = Gate(self.gate.checkpoint())

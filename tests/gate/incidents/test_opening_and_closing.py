@@ -4,7 +4,7 @@ from galewatch.evidence.causes import Culprit
 from galewatch.gate import records
 from galewatch.gate.commons import incidents
 from galewatch.gate.view.listings import ListingRequest, listed
-from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry
+from tests.gate.incidents.racks import POLICY, RACKS, WITH_A_SERVICE_KIND, RackRig, host_entry
 from tests.gate.rig import Rig, refolded
 
 A, B = RACKS["a"], RACKS["b"]
@@ -117,3 +117,19 @@ def test_only_the_newest_closed_incidents_and_those_on_hold_are_remembered(monke
     assert [found.id for found in rig.incidents()] == [4, 1]
     assert {member.incident for member in rig.gate.memory.incidents.members} == {1, 4}
     assert "forgotten" in rig.order("approve", "drain", incident=2).message
+
+
+def test_a_service_that_fails_as_a_whole_is_a_member_while_only_the_incidents_hosts_fail_it():
+    rig = RackRig(WITH_A_SERVICE_KIND)
+    rig.record(records.SetMode("replace", "shadow"))
+    rig.record(records.SetMode("bounce", "approve"))
+    rig.ail("hw_errors", *A)
+    rig.ail("probe", "a0")
+    rig.vote_for_all()
+    (key,) = (f"approve {act.id}" for act in rig.live.values() if act.kind == "bounce")
+    assert "s0" in rig.members() and key not in rig.at() and "incident 1" in rig.at()
+    rig.ail("probe", "b0")
+    rig.wait(1)
+    assert rig.incidents()[0].services == 0 and key in rig.at()
+    rig.cure("b0")
+    assert rig.incidents()[0].services == 1

@@ -6,7 +6,7 @@ from galewatch.gate import records
 from galewatch.gate.view.listings import ListingRequest, listed
 from galewatch.log.entries import RESTRAINT_PLACES, Kind
 from galewatch.log.ledger import restraints
-from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry
+from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry, inventory
 from tests.gate.rig import refolded
 
 A = RACKS["a"]
@@ -172,3 +172,36 @@ def test_a_retry_of_an_incident_covers_only_the_members_whose_ladders_have_halte
     assert rig.order("retry", "restart").covered == 0  # Its ladder goes on by itself.
     assert rig.order("retry", "reboot").targets == tuple(A[:5])
     assert rig.order("retry", "reboot").covered == 0
+
+
+def test_a_key_that_is_resent_from_a_login_with_other_groups_covers_nothing_more():
+    rig = RackRig()
+    rig.record(records.SetMode("restart", "approve"))
+    rig.ail("unit_failed", *RACKS["a"])
+    rig.vote_for_all()
+    scopes = (("team=db",),), (("team=db",), ("team=web",)), None
+    answers = {rig.order("approve", "restart", at_most=2, key="k", scope=scope).targets for scope in scopes}
+    assert len(answers) == 1 and len(rig.runnable()) == 2
+
+
+@pytest.mark.parametrize("what", [{"target": "a0"}, {"select": ("rack=a",)}, {"incident": 1}], ids=str)
+def test_a_teams_hold_on_a_host_covers_only_its_own_instances_there(what):
+    rig = RackRig()
+    rig.ail("unit_failed", *RACKS["a"])
+    hold = records.Hold(**{"of": "host", "target": "", "held": True, "scope": (("team=db",),)} | what)
+    rig.record(hold)
+    rig.ail("probe", "a0")
+    rig.vote_for_all()
+    assert rig.taken("replace") == ["s0"], "the service is web's"
+    rig.patch(services=[inventory()["services"][0] | {"labels": {"team": "db"}}])
+    rig.wait(0.01)
+    assert rig.taken("replace") == []
+
+
+def test_a_scoped_hold_on_a_host_does_not_replace_its_authors_wider_one():
+    rig = RackRig()
+    for scope in None, (("team=db",),):
+        rig.record(records.Hold("host", "a0", True, author="ada", scope=scope))
+    rig.ail("probe", "a0")
+    rig.vote_for_all()
+    assert rig.taken("replace") == []

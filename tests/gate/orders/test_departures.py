@@ -187,12 +187,12 @@ def test_a_retraction_brings_back_a_veto_that_knows_of_departures_since_its_end(
     assert rig.ends() == ["recovery" if way == "stays" else "person"]
 
 
-def test_a_resume_lifts_only_its_senders_stop_however_often_it_comes():
+def test_a_resume_of_ones_own_stop_lifts_no_other_however_often_it_comes():
     """Bug 3143."""
     rig = Mounts()
 
-    def resume(author, spares_others=True):
-        answer = rig.record(records.Stop(False, spares_others, author=author, prefix=rig.head))
+    def resume(author, only_own=True):
+        answer = rig.record(records.Stop(False, only_own, author=author, prefix=rig.head))
         rig.gate = Gate(rig.gate.checkpoint())
         return answer.error, [stop.author for stop in rig.gate.memory.controls.stops]
 
@@ -201,12 +201,11 @@ def test_a_resume_lifts_only_its_senders_stop_however_often_it_comes():
             rig.record(records.Stop(True, author=author))
 
     stop("ada", "agent", "bob", "admin")
-    assert resume("bob") == (None, ["ada", "admin"])
-    assert resume("bob") == ("conflict", ["ada", "admin"])
-    assert resume("admin-0123abcd") == (None, ["ada"])
-    assert resume("bob", spares_others=False) == (None, [])
-    stop("ada", "cy")
-    assert resume("bob") == (None, [])
+    assert resume("bob") == (None, ["ada", "agent", "admin"])
+    assert resume("bob") == ("conflict", ["ada", "agent", "admin"])
+    assert resume("admin-0123abcd") == (None, ["ada", "agent"])
+    assert resume("cy") == ("conflict", ["ada", "agent"])
+    assert resume("ada", only_own=False) == (None, [])
     stop("ada")
     late = records.Stop(False, True, author="bob", prefix=rig.head)
     stop("bob")

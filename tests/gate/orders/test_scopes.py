@@ -86,8 +86,7 @@ def test_a_scoped_token_lifts_nobody_elses_stop_or_hold(rig, other):
     for author in {"author": other}, signed:
         rig.record(records.Stop(True, **author))
         rig.record(records.Hold("host", "h1", True, **author))
-    resume, release = records.Stop(False, True, **signed), records.Hold("host", "h1", False, **signed)
-    assert rig.error_of(replace(resume, spares_others=False)) == "forbidden"
+    resume, release = records.Stop(False, **signed), records.Hold("host", "h1", False, **signed)
     assert rig.error_of(replace(release, placed_by=other)) == "forbidden"
     assert [rig.error_of(order) for order in (resume, release) * 2] == [None, None, "forbidden", "forbidden"]
     assert [stop.author for stop in rig.gate.memory.controls.stops] == rig.holders == [other]
@@ -163,3 +162,11 @@ def test_each_order_is_listed_once_with_its_result_and_no_secret(rig):
 def test_a_person_who_approves_everywhere_cancels_other_actions_only_where_they_operate(rig, host, error):
     action = rig.request("drain_host", host).action.id
     assert rig.error_of(records.Approve(action, False, True, ADA["scope"], author="pia")) == error
+
+
+def test_an_actions_key_gives_a_scoped_token_no_answer_of_anothers_and_each_refusal_is_listed_once(rig):
+    theirs = records.Request("drain_host", "h17", rig.head, author="bob", key="k")
+    assert rig.error_of(theirs) is None
+    tries = [replace(theirs, **ADA), replace(theirs, target="h1", **ADA), replace(theirs, target="h1")]
+    assert [rig.error_of(order) for order in tries * 2] == ["forbidden", "conflict", "conflict"] * 2
+    assert [row.get("error") for row in rig.listed] == [None, "forbidden", "conflict", "conflict"]

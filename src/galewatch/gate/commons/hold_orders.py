@@ -14,6 +14,7 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, is_repeat
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.policy.schema import Target
+from galewatch.policy.sites.stand_ins import is_stand_in
 
 SELECTORS_MAX = 4000
 """Every gateway is sent all holds after each order, and `matchers.compiled` keeps only a few more."""
@@ -58,7 +59,8 @@ class HoldOrders:
 
     def _check(self, order: Hold) -> None:
         if not order.is_of_many:
-            if order.target not in self._summary.targets[order.of]:
+            is_hidden = order.of == "tenant" and is_stand_in(order.target)
+            if is_hidden or order.target not in self._summary.targets[order.of]:
                 raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
         elif (
             order.select

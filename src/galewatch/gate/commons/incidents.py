@@ -6,7 +6,7 @@ The deciders report which needs are failing, and all else follows from that, the
 incident changes no decision. It only groups pages, and lets one order name many targets.
 
 A host stays a member after it has recovered, since its undo belongs to the same failure. A service is one
-only while nothing shows that it fails anywhere else.
+only while it fails nowhere else, or while the replicas blame the rack for its errors.
 """
 
 from collections import defaultdict
@@ -141,9 +141,10 @@ class Incidents:
                 self._put_member(key, id_)
 
     def _incident_for(self, service: str) -> int:
-        if hosts := self._failing.hosts_of(service):
-            first, *others = {self._open_by_key.get(target_key("host", host), 0) for host in hosts}
-            return 0 if others else first
+        hosts = self._failing.hosts_of(service)
+        of_hosts = {self._open_by_key.get(target_key("host", host), 0) for host in hosts}
+        if len(of_hosts) == 1 and 0 not in of_hosts:
+            return of_hosts.pop()
         culprit = self._outages.culprit_for(service)
         return self._open_by_key.get(rack_key(culprit.name), 0) if culprit and culprit.kind == "rack" else 0
 

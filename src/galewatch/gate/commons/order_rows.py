@@ -47,9 +47,10 @@ def _describe(order: records.Order, is_refused: bool) -> tuple[str, str | None, 
         case records.Stop():
             return "stop" if order.stopped else "resume", None, ""
         case records.Hold():
-            subject = order.subject if order.is_of_many else None
+            target = f"incident {order.incident}" if order.incident else order.target or None
+            subject = order.subject if order.select else None
             details = [order.kind, subject, order.placed_by and f"of {order.placed_by}"]
-            return "hold" if order.held else "release", order.target or None, " ".join(filter(None, details))
+            return "hold" if order.held else "release", target, " ".join(filter(None, details))
         case records.SetMode():
             return "mode", order.kind, order.mode
         case records.Request():

@@ -10,7 +10,7 @@ class _NewOrder(Exception):
 
 
 def earlier_answer(answers: OrderAnswers, order: records.Order) -> OrderAnswer | None:
-    """Returns the answer to an order that is a repeat, and None for a new one."""
+    """Returns the answer to an order that is a repeat or is out of scope, and otherwise None."""
 
     def obey() -> None:
         raise _NewOrder

@@ -10,11 +10,14 @@ here is refused, so a new type is closed to scoped tokens until someone has said
 from collections.abc import Iterable
 from typing import get_args
 
+from msgspec.structs import replace
+
 from galewatch.errors import FORBIDDEN, Refusal
 from galewatch.gate import records
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.scopes import scope_in_words, surely_in_scope
+from galewatch.gate.state.scopes import scope_in_words, surely_in_scope, whole_sites_in
 from galewatch.policy.schema import Target
+from galewatch.policy.sites.stand_ins import is_stand_in
 
 
 def check_scope(order: records.Order, summary: InventorySummary) -> None:
@@ -22,11 +25,8 @@ def check_scope(order: records.Order, summary: InventorySummary) -> None:
     if order.scope is None:
         return
     match order:
-        case records.Refused() | records.Stop(stopped=True):
-            pass
-        case records.Stop():
-            if not order.spares_others:
-                raise out_of_scope(order, "it can lift no stop but its own")
+        case records.Refused() | records.Stop():
+            pass  # A resume lifts only its sender's own stop.
         case records.Hold() if order.placed_by not in (None, order.author):
             raise out_of_scope(order, "it can lift no hold or veto but its own")
         case records.Hold() if order.is_of_many:
@@ -69,4 +69,10 @@ def _check_retraction(order: records.Retract, summary: InventorySummary) -> None
     owner = "service" if signal.of == "instance" else signal.of
     if owner not in order.subject:
         raise out_of_scope(order, f"it can retract {order.signal} only for one of its own {owner}s")
-    _check_target(order, [owner], order.subject[owner], summary)
+    subject = order.subject[owner]
+    if owner == "tenant" and is_stand_in(subject):
+        # A site's evidence bears on all its targets, whoever's they are.
+        if not (sites := whole_sites_in(order.scope or ())):
+            raise out_of_scope(order, "it cannot retract the evidence of a whole site")
+        order = replace(order, scope=sites)
+    _check_target(order, [owner], subject, summary)

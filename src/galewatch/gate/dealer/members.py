@@ -1,7 +1,7 @@
 """What the inventory has in a rack, on a host, or under a tenant or a service."""
 
 from collections.abc import Iterator
-from itertools import compress
+from itertools import compress, filterfalse
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from galewatch.gate.state.scopes import in_scope
 from galewatch.gate.view.listings import Listing, ListingRequest, Row, Selector
 from galewatch.matchers import compiled
+from galewatch.policy.sites.stand_ins import is_stand_in
 from galewatch.policy.topology import Topology
 
 TRIED_AT_ONCE = 1000
@@ -17,7 +18,7 @@ TRIED_AT_ONCE = 1000
 def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[int]:
     """For a few targets at a time: how many the selector matches. The inventory may change in between."""
     of, matchers = selector.of, compiled(selector.select)
-    names = list(topology.targets[of])
+    names = list(filterfalse(is_stand_in, topology.targets[of]) if of == "tenant" else topology.targets[of])
     for first in range(0, len(names), TRIED_AT_ONCE):
         labelled = (topology.labels_of(of, name) for name in names[first : first + TRIED_AT_ONCE])
         yield sum(matchers.match(labels) and in_scope(selector.scope, labels) for labels in labelled)

@@ -28,6 +28,7 @@ from galewatch.policy.patching.checks import check_founding
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.sites.names import site_of
 from galewatch.policy.sites.patches import check_patch
+from galewatch.policy.sites.stand_ins import check_no_service_has_one
 from galewatch.policy.slots import FOUNDING, Numbering
 from galewatch.policy.world import Edit
 
@@ -135,7 +136,8 @@ class Patches:
             self._shards.follow_move(encoded, moved, clock)
             self._last_index, named = clock.index, moved[2]
         else:
-            if (patch := patch or decode_patch(encoded)).tenants and not flags.site_names:
+            patch = patch or decode_patch(encoded)
+            if not flags.site_names:
                 check_sites(patch, flags)
             named = self._obey_other(patch, change.is_founding, must_stand)
         # Nobody follows a gate's edits before the founding, so a piece need not travel on.
@@ -216,6 +218,7 @@ def check_sites(patch: Patch, flags: ControlFlags, owner: str | None = None) -> 
     """`owner` is the site whose source the patch is from. A named site's gives every name its prefix."""
     if flags.site_names and not owner:
         check_patch(patch, flags.site_names, owner)
+    check_no_service_has_one(patch)
     for tenant in patch.tenants:
         actuator = flags.kubernetes_actuators.get(site_of(tenant.id, flags.site_names))
         check_tenants([actuator], None, tenant.by_label)

@@ -227,6 +227,14 @@ class Decider:
         for step in steps:
             self.hear_executor(step)
 
+    def hear_endings(self, endings: list[tuple[str, str]]) -> None:
+        """Takes each `wait_for` rule and site at which an action has ended. The waits there begin anew, so
+        the needs that page for them are judged again. A timer outlasts a round that decides nothing."""
+        for need in sorted(self.pages.of_needs) if endings else ():
+            case = self.cases[need]
+            if (case.blocker, self._controls.site_of(need.target)) in endings:
+                self.cases.put(need, msgspec.structs.replace(case, wake_at=self._clock.time))
+
     def postpone(self) -> None:
         """Leaves what is due to the next round, in place of deciding it."""
         self.reviews.run()

@@ -1,4 +1,4 @@
-"""Tells the commons which of a decider's hosts and instances are failing, so that it can find incidents.
+"""Tells the commons which of a decider's hosts and services are failing, so that it can find incidents.
 
 A need is *failing* from when its symptom fires until that has gone, unless its kind is an undo, does not
 select the target, or is in shadow for it. So a host that has fired and then fallen silent goes on failing.
@@ -17,9 +17,7 @@ class FailureReports(Component):
         super().__init__(context)
         self._failures = context.memory.failures
         self._kinds = {
-            kind
-            for kind, action in self._actions.items()
-            if action.aimed_at in ("host", "instance") and not action.undoes
+            kind for kind, action in self._actions.items() if action.fails_on_hosts and not action.undoes
         }
         self.due: set[Need] = set()
         """The needs, of any kind, whose statuses or modes may have changed."""
@@ -49,6 +47,8 @@ class FailureReports(Component):
             return None
         if self._actions[need.kind].aimed_at == "host":
             return ()
+        if self._actions[need.kind].aimed_at == "service":
+            return status.failing_hosts or before
         hosts = set()
         for item in status.named:
             own, host = status.items[item], labels_in(item).get(HOST, "")

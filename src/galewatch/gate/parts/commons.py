@@ -8,7 +8,6 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.capture import Section, Sections
-from galewatch.errors import InvalidInput
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
 from galewatch.gate.commons import waits
@@ -27,7 +26,7 @@ from galewatch.gate.parts.lockstep import CHOOSING_ORDERS, TARGETED_ORDERS, Barr
 from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.hold_table import is_fleet_wide
 from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
-from galewatch.gate.state.answers import OrderAnswers, refusal
+from galewatch.gate.state.answers import OrderAnswers
 from galewatch.gate.state.controls import Placed
 from galewatch.gate.state.incidents import Failures, Member
 from galewatch.gate.state.memory import OrderAnswer
@@ -48,7 +47,9 @@ class CommonsPart(LockstepPart):
         self._decider_of = partial(decider_of, deciders=layout.deciders)
         self.memory, self._state = checkpoint.commons_state(saved)
         self._lasting = checkpoint.watch_commons(self.memory, self._state)
-        self._answers = OrderAnswers(self.memory.clock, self.memory.receipts)
+        self._answers = OrderAnswers(
+            self.memory.clock, self.memory.receipts, lambda order: check_scope(order, self.summary)
+        )
         self._has_introduced_deciders = False
         self._in_play: list[Need] = []
         """What the deciders said at the last barrier."""
@@ -242,9 +243,10 @@ class CommonsPart(LockstepPart):
             answers = self.commons.rule(proposals, first_number)
             has_news = is_first or any(own.shares or own.waiters or own.pinned for own in proposals)
             has_woken = decides and has_news and any(rulings.rows for rulings in answers)
-            is_first, is_last = False, not (has_woken or any(proposal.asks for proposal in proposals))
+            endings = sorted({ending for proposal in proposals for ending in proposal.endings})
+            is_first, is_last = False, not (has_woken or endings or any(own.asks for own in proposals))
             for decider, rulings in zip(self._deciders, answers, strict=True):
-                self._send(decider, lockstep.Answering(rulings, is_last))
+                self._send(decider, lockstep.Answering(rulings, is_last, endings))
 
     def _close(self, close: commands.Close) -> Task[None]:
         closings: list[lockstep.Closing] = yield from self._gather(self._deciders)
@@ -319,11 +321,7 @@ class CommonsPart(LockstepPart):
 
     def _leave_to_deciders(self, order: records.Request | records.Approve | records.Resolve) -> Task[None]:
         """The decider that has the order's target obeys it, unless it is a repeat or is out of scope."""
-        if (answer := earlier_answer(self._answers, order)) is None:
-            try:
-                check_scope(order, self.summary)
-            except InvalidInput as error:
-                answer = keep_answer(self._answers, order, refusal(error))
+        answer = earlier_answer(self._answers, order)
         self._release_deciders(is_accepted=answer is None)
         if answer is None:
             yield from self._exchange(decides=False)
@@ -360,11 +358,7 @@ class CommonsPart(LockstepPart):
             self._send(decider, lockstep.PastBarrier(is_accepted, shared, *own))
 
     def _obey_once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
-        def obey_within_scope() -> OrderAnswer | None:
-            check_scope(order, self.summary)
-            return obey()
-
-        self._answer(order, self._answers.once(order, obey_within_scope))
+        self._answer(order, self._answers.once(order, obey))
 
     def _answer(self, order: records.Order, answer: OrderAnswer) -> None:
         if self._answers.was_new:

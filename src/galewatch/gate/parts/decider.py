@@ -139,6 +139,7 @@ class DeciderPart(LockstepPart):
             if answer.is_last:
                 return
             decider.obey(answer.rulings, decides)
+            decider.hear_endings(answer.endings)
 
     def _close(self, close: commands.Close) -> Task[None]:
         result = self._results.take(self.decider, self.memory.clock.position)

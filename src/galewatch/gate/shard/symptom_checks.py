@@ -20,6 +20,7 @@ CLOSE_EVERY_S = 1.0, 5.0
 OTHER_EVERY_S = 10.0, 60.0
 """The shortest and the longest time between looks, for kinds that are `closely_judged` and others."""
 SERIES_EXAMINED_MAX = 32
+FAILING_INSTANCES_MAX = 1000
 
 
 def shown(found: Premises, has_gone: bool) -> State:
@@ -99,6 +100,17 @@ def _ailed_ts(table: ConditionTable, slot: int, variants: Container[tuple[int, i
                 newest = max(newest, ts)
         number = row["next"]
     return newest
+
+
+def failing_hosts(found: Premises) -> tuple[str, ...]:
+    """Returns `NeedStatus.failing_hosts`. Where too many fire to list, it gives a name that no host has."""
+    if found.action.aimed_at != "service" or found.action.undoes:
+        return ()
+    firing = [census for census in found.censuses if census.premise.state == "firing"]
+    if any(census.agreeing > FAILING_INSTANCES_MAX for census in firing):
+        return ("",)
+    world, series = found.observations.world, {own.series for census in firing for own in census.witnesses}
+    return tuple(sorted({world.subject_name(number, "host") for number in series}))
 
 
 def failing_values(found: Premises, symptoms: Symptoms | None, told: NeedStatus) -> str:

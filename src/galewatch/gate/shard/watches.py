@@ -246,6 +246,7 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
             items=items,
             ailed_ts=self._look(found, shows),
             values="" if items else symptom_checks.failing_values(found, symptoms, self.told),
+            failing_hosts=symptom_checks.failing_hosts(found) if symptoms and not is_rollback else (),
         )
 
     def _leavers_heard(self, found: Premises) -> float:

@@ -11,7 +11,9 @@ A request with neither a key nor a producer cannot be told from its copies, and 
 """
 
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
+from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -30,8 +32,14 @@ MESSAGE_CHARACTERS_MAX = 2000
 class OrderAnswers:
     """For the arbiter's orders."""
 
-    def __init__(self, clock: Clock, receipts: dict[str, Receipt]) -> None:
-        self._clock, self._receipts = clock, receipts
+    def __init__(
+        self,
+        clock: Clock,
+        receipts: dict[str, Receipt],
+        check_scope: Callable[[records.Order], None] = lambda _: None,
+    ) -> None:
+        """`check_scope` is asked first about each order that is no repeat, and raises to refuse it."""
+        self._clock, self._receipts, self._check_scope = clock, receipts, check_scope
         self.has_obeyed = False
         """Whether the last order was new, and was accepted."""
         self.was_new = False
@@ -40,27 +48,27 @@ class OrderAnswers:
     def once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
         self.has_obeyed = self.was_new = False
-        try:
-            return self._answer(order.order if isinstance(order, records.Refused) else order, obey)
-        except Refusal as error:
-            return refusal(error)
+        if not (sent := order.order if isinstance(order, records.Refused) else order).key:
+            return self._obeyed(order, obey)
+        return self._answer(order, sent, obey)
 
-    def _answer(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
-        if not order.key:
-            return self._obeyed(obey)
+    def _answer(
+        self, record: records.Order, order: records.Order, obey: Callable[[], OrderAnswer | None]
+    ) -> OrderAnswer:
+        """`record` is the order itself, or a gateway's refusal of it."""
         receipts, fingerprint = self._receipts, str(content_hash(_as_sent(order)))
         name, content = _name_and_content(order) or (fingerprint, 0)
         refused_as = _fingerprint_if_refused(order)
         if receipt := (receipts.get(refused_as) if refused_as else None) or receipts.get(name):
-            if receipt.content != content:
-                raise _name_is_taken(order, receipt.answer)
-            return receipt.answer
+            if receipt.content == content:
+                return receipt.answer
+            obey = partial(_refuse_taken_name, order, receipt.answer)
         if receipt := receipts.get(fingerprint):
             return receipt.answer
         for once_kept in _as_once_kept(order):
             if receipt := receipts.get(str(content_hash(once_kept))):
                 return receipt.answer
-        answer = self._obeyed(obey)
+        answer = self._obeyed(record, obey)
         if answer.error:
             name, content = refused_as or fingerprint, 0
         elif isinstance(order, records.Intent):
@@ -72,9 +80,10 @@ class OrderAnswers:
             _keep_newest(receipts, RECEIPTS_MAX)
         return answer
 
-    def _obeyed(self, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
+    def _obeyed(self, record: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         self.was_new = True
         try:
+            self._check_scope(record)
             answer, position = obey(), self._clock.position
         except InvalidInput as error:
             return refusal(error)
@@ -92,21 +101,21 @@ def action_name(key: str) -> str:
 
 
 def _name_and_content(order: records.Order) -> tuple[str, int] | None:
+    """Anybody may repeat an action under its key. But a token with a scope repeats only its own."""
     if not isinstance(order, records.Request):
         return None
-    return action_name(order.key), content_hash(
-        (order.kind, order.target, order.params, order.override_hold_down)
-    )
+    content = order.kind, order.target, order.params, order.override_hold_down
+    return action_name(order.key), content_hash(content if order.scope is None else (*content, order.author))
 
 
-def _name_is_taken(order: records.Order, first: OrderAnswer) -> Refusal:
-    return Refusal(
-        "conflict", f"the key {order.key!r} was used for another action: decision {first.decision}"
-    )
+def _refuse_taken_name(order: records.Order, first: OrderAnswer) -> NoReturn:
+    raise Refusal("conflict", f"the key {order.key!r} was used for another action: decision {first.decision}")
 
 
 def _as_sent(order: records.Order) -> object:
-    """Leaves out what a gateway filled in, which may differ from one copy to the next."""
+    """Leaves out what a gateway filled in, which may differ from one copy to the next. So may the scope, if
+    the sender has signed in again meanwhile."""
+    order = replace(order, scope=None)
     match order:
         case records.Hold(is_guess=True):
             return replace(order, prefix=None, saw="generation", of="host", is_guess=False)
@@ -118,7 +127,9 @@ def _as_sent(order: records.Order) -> object:
             return replace(order, value=None)
         case records.Intent():
             return replace(order, outcome="", command="")
-        case records.Approve() | records.Resolve():
+        case records.Approve():
+            return replace(order, subject=None, operates_on=())
+        case records.Resolve():
             return replace(order, subject=None)
         case records.Configure() | records.Retract():
             return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
@@ -138,8 +149,6 @@ def _as_once_kept(order: records.Order) -> list[records.Order]:
         case records.Hold(is_guess=True):
             guess = replace(order, prefix=None, saw="generation", is_guess=False)
             return [replace(guess, of=of) for of in ("service", "tenant")]
-        case records.Stop(spares_others=True):
-            return [replace(order, prefix=None, saw="generation", spares_others=False)]
         case records.Setting(value=str(text)):
             return [
                 replace(order, value=one, digest="") for one in (text, text.replace(',"calls":"eager"', ""))

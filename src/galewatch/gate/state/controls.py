@@ -48,9 +48,9 @@ def is_unapproved(hold: Hold) -> bool:
 
 
 def is_repeat(old: Hold, new: Hold) -> bool:
-    """Tells whether a hold replaces another of the same name."""
+    """Tells whether a hold replaces another of the same name. With another scope it may cover less."""
     first, second = ((hold.author, hold.until, hold.labels, is_unapproved(hold)) for hold in (old, new))
-    return first == second and (not new.is_of_many or old.scope == new.scope)
+    return first == second and old.scope == new.scope
 
 
 def _may_lift(release: Hold, hold: Hold) -> bool:
@@ -116,8 +116,6 @@ class Controls(msgspec.Struct):
     """For each site that has an `inventory`."""
     stops: tuple[Stop, ...] = ()
     """One for each author, the oldest first. Each has its own position as its `prefix`."""
-    resumed_by: tuple[str, ...] = ()
-    """Those who have lifted their own stops while others stayed. Their repeats are not meant for those."""
     holds: dict[str, tuple[Placed, ...]] = {}
     """By `Hold.name`, the oldest first. None is empty."""
     merged: dict[str, tuple[str, ...]] = {}
@@ -289,32 +287,21 @@ class Controls(msgspec.Struct):
         meant = self._meant_by(order, self.stops)
         if self.stops and not meant:
             whose = "; ".join(f"{stop.author} ({stop.reason or 'no reason given'})" for stop in self.stops)
+            cause = f"actions are stopped by {whose}, and the token {order.author!r} has no stop of its own"
             if order.scope is not None:
-                cause = f"actions are stopped by {whose}, and the token {order.author!r} can lift only"
-                raise Refusal(FORBIDDEN, f"{cause} its own stop, since it is limited to some targets")
-            raise Refusal(
-                "conflict",
-                f"your own stop is lifted, and actions are still stopped by {whose}."
-                " To lift other people's stops, give --all (`all`)",
-            )
+                raise Refusal(FORBIDDEN, f"{cause}. A token for some targets can lift no other")
+            raise Refusal("conflict", cause)
         lifted = tuple(stop for stop in meant if (stop.prefix or 0) <= prefix)
         self.stops = tuple(stop for stop in self.stops if stop not in lifted)
-        if self.stops:
-            self.resumed_by = tuple(sorted({*self.resumed_by, *(stop.author for stop in lifted)}))
-        elif lifted or order.scope is None:
-            self.resumed_at, self.resumed_by = position, ()
+        if not self.stops and (lifted or not (order.only_own or order.scope)):
+            self.resumed_at = position
         return lifted
 
     def _meant_by(self, resume: Stop, stops: Sequence[Stop]) -> list[Stop]:
-        """Picks its sender's own stop, and the gates', which is nobody's. A sender who had none means all.
-
-        A sender with a scope means only its own, since any other stop also guards other teams' targets.
-        """
+        """Picks every stop, or only the sender's own. A sender with a scope speaks for no other name."""
         if resume.scope is not None:
             return [stop for stop in stops if stop.author == resume.author]
-        authors = *self.resumed_by, *(stop.author for stop in stops)
-        own = {author for author in authors if speaks_for(resume.author, author)}
-        return [stop for stop in stops if not (resume.spares_others and own) or stop.author in (*own, AGENT)]
+        return [stop for stop in stops if not resume.only_own or speaks_for(resume.author, stop.author)]
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())

@@ -1,6 +1,6 @@
 """Which hold covers a target: one that names it or its incident, or one whose selector matches its labels.
 
-A hold by selector that has a scope covers only those of the matching targets that are within it now.
+A hold that has a scope covers, apart from a target that it names, only what is within that scope now.
 
 No list of the targets that a selector covers is kept, so a hold over the whole fleet costs as little as one
 on a host. The selectors are indexed instead, so that a target is tried against few of them.
@@ -149,23 +149,36 @@ class Coverage:
     def hold_on(self, of: Target, target: str, kind: str | None = None, item: Item = WHOLE) -> Hold | None:
         """A hold on one kind or, with no kind, on all. It is a veto only if nothing else covers the item,
         and an expired approval's only if no other veto does."""
-        named = [one.hold for one in self._controls.placed_on(of, target, kind)]
-        for hold in named:
-            if not hold.is_veto:
-                return hold
+        if hold := next(self._holds_on(of, target, kind), None):
+            return hold
+        vetoes = (placed.hold for placed in self._controls.placed_on(of, target, kind))
+        return min((veto for veto in vetoes if overlap(veto.item, item)), key=is_unapproved, default=None)
+
+    def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:
+        """A hold on all kinds that covers the target or, if the item is an instance, its host. A hold on the
+        host reaches only the services that are within its scope."""
+        if (hold := self.hold_on(of, target)) or not (host := labels_in(item).get(HOST)):
+            return hold
+        return next((hold for hold in self._holds_on("host", host) if self._reaches(hold, of, target)), None)
+
+    def _holds_on(self, of: Target, target: str, kind: str | None = None) -> Iterator[Hold]:
+        """Yields the holds that cover a target, but no veto."""
+        for placed in self._controls.placed_on(of, target, kind):
+            if not placed.hold.is_veto:
+                yield placed.hold
         for incident in sorted(self._incidents_of(of, target)) if self._incident_holds else ():
             for placed in self._controls.holds.get(incident_hold_name(incident, kind), ()):
-                if in_scope(placed.hold.scope, self._labels_of(of, target) or {}):
-                    return placed.hold
+                if self._reaches(placed.hold, of, target):
+                    yield placed.hold
         selectors = self._selectors.get((of, kind))
         if selectors and (labels := self._labels_of(of, target)):
             for name in selectors.matching(labels):
                 for placed in self._controls.holds[name]:
                     if in_scope(placed.hold.scope, labels):
-                        return placed.hold
-        return min((one for one in named if overlap(one.item, item)), key=is_unapproved, default=None)
+                        yield placed.hold
 
-    def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:
-        """A hold on all kinds that covers the target or, if the item is an instance, its host."""
-        hold = self.hold_on(of, target)
-        return self.hold_on("host", host) if not hold and (host := labels_in(item).get(HOST)) else hold
+    def _reaches(self, hold: Hold, of: Target, target: str) -> bool:
+        if hold.scope is None:
+            return True
+        labels = self._labels_of(of, target)
+        return labels is not None and in_scope(hold.scope, labels)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from galewatch.gate.records import Scope
 from galewatch.matchers import compiled
-from galewatch.policy.source_labels import other_values
+from galewatch.policy.source_labels import SHOWN_SITE, other_values
 
 
 def in_scope(scope: Scope | None, labels: Mapping[str, str]) -> bool:
@@ -24,6 +24,15 @@ def surely_in_scope(scope: Scope | None, labels: Mapping[str, str] | None) -> bo
     return any(
         all(matcher.match(labels) and matcher.match(others) for matcher in compiled(selector).each)
         for selector in scope
+    )
+
+
+def whole_sites_in(scope: Scope) -> Scope:
+    """Returns the selectors that tell targets apart by nothing but their site."""
+    return tuple(
+        selector
+        for selector in scope
+        if all(matcher.label == SHOWN_SITE for matcher in compiled(selector).each)
     )
 
 

@@ -39,6 +39,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import (
     BACKEND,
     KEY_MAX,
+    REASON_MAX,
     authorize,
     grant_of,
     head_of,
@@ -71,7 +72,7 @@ Lifetime = Annotated[float, Meta(gt=0, le=3653 * 86400)]
 
 
 class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
-    reason: Annotated[str, Meta(max_length=1000)] = ""
+    reason: Annotated[str, Meta(max_length=REASON_MAX)] = ""
     key: Annotated[str, Meta(max_length=KEY_MAX)] = ""
     """Makes sending it again harmless. The header `Idempotency-Key` does the same."""
 
@@ -82,8 +83,8 @@ class SwitchOrder(Reasoned, kw_only=True):
 
 
 class ResumeOrder(SwitchOrder):
-    all: bool = False
-    """Lifts other people's stops too. Without it, only a sender who has had no stop of their own does."""
+    own: bool = False
+    """Lifts only the sender's own stop. A token with a scope never lifts any other."""
 
 
 class Covering(SwitchOrder):
@@ -255,7 +256,7 @@ async def post_stop(request: web.Request) -> web.Response:
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
     given = await read_order(request, ResumeOrder, ResumeOrder())
-    order = records.Stop(False, not given.all, **_seen(request, given), **signature(request, given))
+    order = records.Stop(False, given.own, **_seen(request, given), **signature(request, given))
     answer = await obey(request, order)
     return json_response(Resumed(bool(answer.stops), answer.lifted, answer.stops))
 

@@ -60,7 +60,11 @@ async def get_login(request: web.Request) -> web.Response:
 
 @routes.post("/v1/login")
 async def post_login(request: web.Request) -> web.Response:
-    given, backend, issuer = await read_json(request, Login), request.app[BACKEND], request.app[ISSUER]
+    backend, issuer = request.app[BACKEND], request.app[ISSUER]
+    try:
+        given = await read_json(request, Login)
+    except InvalidInput as error:
+        raise web.HTTPUnauthorized(text=f"that is no login: {error}") from None
     if (setting := await _setting(backend)) is None:
         raise web.HTTPUnauthorized(text=_NOT_SET)
     try:

@@ -203,7 +203,7 @@ OPERATIONS = {
     ),
     "GET /v1/controls": _read("Stops, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
-    "POST /v1/resume": _order("Lift your own stop, or all", controls.ResumeOrder, controls.Resumed),
+    "POST /v1/resume": _order("Lift every stop up to `prefix`", controls.ResumeOrder, controls.Resumed),
     "POST /v1/hold": _order("Keep actions off a target, or all that match", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold or a veto that was placed by `prefix`", controls.ReleaseOrder),
     "POST /v1/mode": _order(

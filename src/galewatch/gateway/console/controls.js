@@ -13,13 +13,14 @@ const MODES = { live: "It runs by itself", approve: "It waits for a person's app
 export function Switch() {
   const { may, me, order, stops, error } = useShared();
   const stop = stops.at(-1);
-  // As in the gate, a person lifts their own stop first, and the agent's goes with it.
-  const all = !stops.some(({ author }) => author === me.name);
-  const meant = stops.filter(({ author }) => all || author === me.name || author === "agent");
+  // A person lifts their own stop first. A team's token can lift no other.
+  const isMine = ({ author }) => author === me.name;
+  const own = stops.some(isMine);
+  const meant = own ? stops.filter(isMine) : stops;
   const resume = () => order({
     title: `Lift ${meant.length > 1 ? `these ${meant.length} stops` : "this stop"}? ${joined(...meant.map(signed))}`,
     path: "/v1/resume",
-    body: { prefix: stop.prefix, all },
+    body: { prefix: stop.prefix, own },
     fields: meant.length < stops.length && html`<p>Actions stay stopped, since someone else has stopped them too.</p>`,
     shortfall: (answer) => answer.stops.some(({ prefix }) => prefix > stop.prefix)
       && `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`,

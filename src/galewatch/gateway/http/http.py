@@ -33,7 +33,7 @@ INTAKE = web.AppKey("intake", Intake)
 RECONNECT = web.RequestKey("reconnect", bool)
 
 IDEMPOTENCY_KEY = "Idempotency-Key"
-KEY_MAX = 200
+KEY_MAX, REASON_MAX = 200, 1000
 JSON_BYTES_MAX = 64 << 10
 PRODUCER_CHARACTERS_MAX = 200
 MESSAGE_CHARACTERS_MAX = 2000
@@ -77,10 +77,21 @@ async def with_current_tokens(request: web.Request, handler: Handler) -> web.Str
         raise
 
 
+class _Signed(msgspec.Struct):
+    """All that is read of a refused order's body, since the rest may hold a secret."""
+
+    key: str = ""
+    reason: str = ""
+
+
 async def _log_refusal(request: web.Request, message: str) -> None:
-    """Has an order listed as refused. Its body is not read, since that may hold a secret."""
+    """Has an order listed as refused, once for each key. A token follows from its key, so that is hashed."""
+    given = _Signed(reason=request.query.get("reason", ""))
+    with contextlib.suppress(InvalidInput, web.HTTPError):  # It may be a policy, or an inventory.
+        given = await read_json(request, _Signed)
     author, what = grant_of(request).name, f"{request.method} {request.path}"[:KEY_MAX]
-    order = Intent(what, command=command_of(request), author=author, key=key_of(request))
+    key, reason = token_digest(key_of(request, given.key)), given.reason[:REASON_MAX]
+    order = Intent(what, command=command_of(request), author=author, reason=reason, key=key)
     await request.app[BACKEND].gates.append(Refused(order, FORBIDDEN, message, author=author))
 
 

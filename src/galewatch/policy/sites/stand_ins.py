@@ -9,6 +9,7 @@ inventory that a person or a source reads or replaces.
 
 from collections.abc import Collection, Iterable
 
+from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory, Patch, Tenant
 from galewatch.policy.schema import Policy
 from galewatch.policy.sites.names import prefix_of
@@ -23,6 +24,15 @@ def stand_in_for(site: str) -> str:
 
 def is_stand_in(tenant: str) -> bool:
     return tenant.rpartition("/")[2] == STAND_IN
+
+
+def check_no_service_has_one(patch: Patch) -> None:
+    for service in patch.services:
+        if is_stand_in(service.tenant):
+            raise InvalidInput(
+                f"inventory: the service {service.id!r} has the tenant {service.tenant!r}, a name that stands"
+                " for a site. Give it another"
+            )
 
 
 def site_signals(policy: Policy) -> list[str]:

@@ -116,8 +116,8 @@ class PageRouting:
         return 0
 
     def _incident_of_need(self, kind: str, target: str) -> int:
-        """What ails a whole service, such as a bad deploy, may have nothing to do with the rack."""
+        """A bad deploy may have nothing to do with the rack, even if its service is a member."""
         action = self.policy.actions.get(kind)
-        if action is None or action.aimed_at not in ("host", "instance"):
+        if action is None or not action.fails_on_hosts:
             return 0
         return self._incidents.get(target_key(action.target, target), 0)

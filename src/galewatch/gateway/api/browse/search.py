@@ -7,6 +7,7 @@ names come from the gate, once after each change of the inventory.
 import asyncio
 import functools
 from collections.abc import Mapping, Sequence
+from itertools import filterfalse
 from typing import Literal
 
 import msgspec
@@ -27,6 +28,7 @@ from galewatch.gateway.http.http import (
 from galewatch.ingest.directory import Directory
 from galewatch.log.entries import Head
 from galewatch.policy.sites.names import prefix_of
+from galewatch.policy.sites.stand_ins import is_stand_in
 
 LIMIT_MAX = 500
 QUERY_MAX = 1024
@@ -90,6 +92,8 @@ async def find(
             if has_whole or (count < wanted.stop and all(word in text for word in words)):
                 for word in words:
                     some = [name for name in some if word in name.lower()]
+                if of == "tenant":
+                    some = list(filterfalse(is_stand_in, some))
                 if has_whole or aliased:
                     some = [name for name in some if name not in aliased]
                     whole += [Match(of, name) for name in some if name.lower() == query]
