@@ -89,6 +89,5 @@ No decision changed. Eight of the 373 logs have an incident, and in those some p
 ## What stands in the way
 
 - A zone's outage is one incident for each rack. Nothing joins racks, so 400 racks that each need an approval send 400 pages.
-- A service that fails under a kind aimed at the whole service is no member unless the replicas blame the rack.
 - Pages that are replaced still count towards the 8,192 that may stand. Beyond that, the overflow page goes as itself.
 - Replaced event pages, such as `failed`, stand for an hour, so those of the last hour are all sent at the close.

@@ -14,7 +14,7 @@ The rule that is needed spans targets, reads evidence about a whole site, and co
 | File the samples under one of the site's hosts | Not built. Evidence would be lost whenever that host left. |
 | **A hidden tenant for each site** | Chosen. Numbering, routing, folding, sealing and retracting needed no change. |
 
-The cost is that the stand-in must be hidden in several places: needs, brakes, a target's conditions, a site's size, and the inventories that people and sources read or replace. It is `unlisted`, so it widens no budget. The console's search still finds it.
+The cost is that the stand-in must be hidden in several places: needs, brakes, a target's conditions, a site's size, and the inventories that people and sources read or replace. It is `unlisted`, so it widens no budget.
 Gateways add it by an ordinary patch, so the dealer, the workers and a later release's reopening see nothing new. Samples from the half second before that are unmatched, which only blocks.
 
 ## The rule
@@ -37,4 +37,3 @@ The simulator's scope `waits` compares every commit and claim with the samples t
 
 - A budget counts one sort of target, so one rule cannot list both a host's kind and a service's.
 - A shard reads each of its sites in every round, in Python. With a thousand sites that first cost all shards together 36 ms of CPU a round. Copying all their rows at once brought it to 6.3 ms, at load averages of 98 and 77.
-- A page for waiting stays up after a later ending, until its need is next judged.
