@@ -44,11 +44,36 @@ Sixty gateways with 12 million events a second make 120, and 30 in an overload a
 | Judge an overload only when a probe is folded | The second probe comes seconds later. Judging at each request cut the worst lag with small senders from 10.8 to 7.8 s |
 | Tag each request with its turn, and take the tag back at a refusal | A later request could then pass its own sender's earlier one. The seeded test of the core found it |
 | Small senders get a quarter of the rate in an overload, and turns go by their starts | On real processes the fleet's own senders were then bulk, and waited behind a flood's large batches. It is now a half, and turns go by their ends |
+| A call that was never sent shows that a gate is down | A gate in one long pass does not greet a new connection either. Once all five counted as down, none was asked again. Only a prompt failure counts now, and only for a second |
 | Wait on plain events in the lanes and the grid | The supervisor ends a process whose vital task has no timeout. Every gateway was killed after 75 s, and no short test saw it. `overload.py` showed it as a late return to `ready` |
 
 ## On real processes
 
-Not yet measured side by side.
+`benchmarks/faults/overload.py` ran the old and the new code at the same time, on the same cores, which other work also used. No run missed a required action, and none broke a promise.
+Time to decision counts from when a sample was due, so it includes the wait at its sender.
+
+| overload | code | load average | events taken a second | acknowledged, p99 | decided, p99 | longest that a request was held |
+|---|---|---|---|---|---|---|
+| 2.5 million events a second | Old | 229 | 93,000 | 15.3 s | 9.8 s | 6.0 s |
+| | With a reserve of a quarter | | 65,000 | 19.7 | **22.2** | 6.0 |
+| | Old | 91 | 226,000 | 4.6 | 4.7 | 4.9 |
+| | With a half, and turns by their ends | | 198,000 | 4.9 | 6.5 | 3.8 |
+| | Old | 167 | 232,000 | 4.1 | 6.2 | 3.8 |
+| | Also with no busy gate taken for down | | 246,000 | 4.1 | 5.4 | 2.2 |
+| 500 patches and 50 incidents a second | Old | 101 | 14,600 | 9.9 | 11.1 | 2.6 |
+| | A share for each producer of patches | | 12,200 | 33.4 | **48.1** | 4.3 |
+| | Old | 164 | 14,800 | 6.5 | 9.6 | 2.0 |
+| | One share for all of a source's | | 13,100 | 14.4 | **20.0** | 2.1 |
+| | Old | 193 | 13,500 | 44.7 | 46.8 | 3.5 |
+| | And nobody takes more of the reserve than it leaves | | 14,700 | 6.6 | 10.1 | 1.9 |
+
+Each row is one run, and the old code's own runs differ fivefold. So the last version is about as good as the old one on a starved host, and is not shown to be better. The model found none of the faults in bold.
+In the last pair it refused 3,000 patches where the old code refused 70,000, because a request that waits is not sent again.
+
+At the brief's size and ordinary load, gateways took 0.38 and 0.44 of a core, beside the old code's 0.43 and 0.44.
+A sender that replays an hour through one gateway got 357,000 samples a second in, with no refusal, at a load average of 103. It is then blind for 12 minutes, unless it skips old samples.
+
+The folder grew by about 220 lines, where I had meant to delete 400. Fair queueing, the joining of probes, the share of text and the naps are all new.
 
 ## What is left
 

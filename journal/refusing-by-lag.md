@@ -1,5 +1,7 @@
 # Refusing by the gates' lag
 
+[One admission controller](one-admission-controller.md) has since replaced this design.
+
 Bugs 1112, 1061, 436 and 188, and the part of 901 that broke a promise. Model-run fixers found them, in [overloads](twice-the-load.md) and on busy hosts.
 
 **Problem.** Past its capacity a cluster should refuse evidence, and decide in time on what it took. Three things got past the gateways' window:
