@@ -19,7 +19,7 @@ Two rounds of [tuning](cheaper-shards.md) left that as it was.
 A healthy sample changes a row in only two ways: it joins the buffer, and the oldest one there lengthens a run. So the calm form has eight dates and five positions as 32-bit steps, four values, and how many samples have lengthened the run.
 All else stands still. That is packed into 64-byte chunks, or takes no room if the row has never had anything but healthy samples.
 
-A row shrinks only after the calm form has been expanded again and compared, word for word. So the form cannot lose anything, and only the 25 lines that file a sample in it repeat a rule. Readers get a copy, and writers expand the row.
+A row shrinks only after the calm form has been expanded again and compared, word for word. So shrinking cannot lose anything. The 50 lines that file a sample in the calm form, and lay it out again, do repeat what the fold does with a healthy sample. Readers get a copy, and writers expand the row.
 
 ## What it gains by itself
 
@@ -33,14 +33,16 @@ One fold of the whole of the brief's fleet, on a recorded ordinary run of 377 s,
 | The same in a hard storm | 160 | 158 |
 | `benchmarks/fold.py` with no noise, in ns a sample (load 20 to 30) | 96 to 103 | 57 to 62 |
 | The same with 2% noise | 100 to 117 | 100 to 108 |
+| One shard of two after a minute, and after five: the fold alone (load 65 to 126) | 4.6 and 4.1 ms a second | 5.0 and 4.7 |
 | Packing 240,000 rows for a seal | 79 ms | 120 ms |
 
-**It is a gain in memory, and hardly one in CPU.** A noisy sample keeps its row full for six samples, until it has passed through the buffer and the next run has begun. With 2% noise that is 12% of rows, and expanding and shrinking them costs what the rest save.
+**It is a gain in memory. Once rows have had noise, it makes the fold a tenth dearer, which is 1% of a shard.** A noisy sample keeps its row full for six samples, until it has passed through the buffer and the next run has begun. With 2% noise that is 12% of rows, and expanding and shrinking them costs what the rest save.
 The gain in the first seconds is mostly pages that are never touched. Two fifths of the fold is waiting for three dependent reads of memory: a route, a row's number and the row.
 
 ## Wrong guesses, and limits
 
 - *A quarter of the bytes would halve the fold.* It does with no noise.
+- *The branch between calm and full rows spoils the prefetch.* Without the branch the fold was no quicker. Nor was it when series that report more often than every 2 s stayed full.
 - Zig's `memcmp` goes byte by byte, and was 6% of the fold until a loop over words replaced it.
 - A sender that is more than 15 s late keeps all its rows full. While a whole fleet replays a backlog, rows therefore take about 1.4 times what they used to. The full rows' memory is given back at the next survey after they are calm again.
 - Only a series with one row can be calm. An HA pair of Prometheus servers, several disks of a host, and pods that the inventory does not list all keep full rows. So do queries' answers, and conditions with `for_s`, `out_of` or more than four samples.

@@ -81,3 +81,5 @@ Apart from the fold in C, no function has 3% to itself. A storm's second makes 3
 - *A round with nothing in it* takes 0.04 ms in `Shard.step`, with a million hosts. A round with rows takes about 0.3 ms to unpack and set up, with cold caches.
 - *Memory* is unchanged, at 0.65 kB for a calm series. Half of the rows are of signals that no condition reads, and keep a whole row only to show that a version ran. Each shard also holds the names of all hosts.
 - Compiling the typed Python, as mypyc does, is the one lever that would act on a flat profile. It was not tried.
+
+The work went on in [calm rows](calm-rows.md) and [calm moves](calm-moves.md). The first of those corrects one claim here: a condition does read the other half of the rows.

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.beliefs.census import census
 from galewatch.gate.decider import fences
 from galewatch.gate.gate import Gate
-from galewatch.gate.view import view
+from galewatch.gate.state import recent_answers
 from galewatch.gate.work import WorkWanted
 from galewatch.native import adjacency
 from galewatch.policy import slots
@@ -27,7 +27,7 @@ BYTES_A_DAY_MAX = 100
 def small_tables(monkeypatch):
     """These are bounded by a count, which so small a fleet would take years to reach."""
     monkeypatch.setattr(slots, "SPARE_MIN", {"host": 12, "tenant": 4, "service": 4, "instance": 72})
-    monkeypatch.setattr(view, "ANSWERS_MAX", 20)
+    monkeypatch.setattr(recent_answers, "ANSWERS_MAX", 20)
     monkeypatch.setattr(adjacency, "_SPARE_MIN", 16)
     monkeypatch.setattr(fences, "TARGETS_MAX", 20)
 
