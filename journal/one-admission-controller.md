@@ -45,6 +45,7 @@ Sixty gateways with 12 million events a second make 120, and 30 in an overload a
 | Tag each request with its turn, and take the tag back at a refusal | A later request could then pass its own sender's earlier one. The seeded test of the core found it |
 | Small senders get a quarter of the rate in an overload, and turns go by their starts | On real processes the fleet's own senders were then bulk, and waited behind a flood's large batches. It is now a half, and turns go by their ends |
 | A call that was never sent shows that a gate is down | A gate in one long pass does not greet a new connection either. Once all five counted as down, none was asked again. Only a prompt failure counts now, and only for a second |
+| The window makes the ration's payments for overruns needless | A gateway with nothing in the log has no probe, so it added its 45,000 facts to another's. Unrelated drains took 28 s, beside the old code's 8.6. A huge body now first sees the log's head folded, and they took 11.4 s beside 9.5 |
 | Wait on plain events in the lanes and the grid | The supervisor ends a process whose vital task has no timeout. Every gateway was killed after 75 s, and no short test saw it. `overload.py` showed it as a late return to `ready` |
 
 ## On real processes

@@ -10,7 +10,7 @@ from unittest import mock
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.intake import departures, intake, progress
-from galewatch.log.entries import Appended, BatchStored
+from galewatch.log.entries import Appended, BatchStored, Head
 from galewatch.replica.api import ABSORBED
 from tests.gateway.intake.test_shares import StuckGates, store
 
@@ -67,6 +67,9 @@ class Cluster(StuckGates):
         self.position += sum(batch.count for batch in batches)
         self.lags.append((self.clock.now, self.done_at + self.transit_s - self.clock.now))
         return Appended(self.done_at, [BatchStored(self.position, batch.count) for batch in batches])
+
+    async def _barrier(self):
+        return Head(self.start_of_next_fold(), self.position)
 
     async def _call(self, zone, method, index, timeout_s):
         self.calls[zone] += 1

@@ -146,6 +146,21 @@ def test_a_scrape_of_every_version_is_taken_and_so_is_ordinary_load_beside_it(no
     assert cluster.worst_lag() < LAG_S_MAX
 
 
+def test_no_gateway_adds_a_huge_body_of_facts_while_slow_gates_are_at_another_gateways():
+    async def scene():
+        cluster.running = []
+        first, second = map(cluster.new_gateway, range(2))
+        await store(first, 1, 5000, "burn_in")
+        with pytest.raises(Unavailable, match="overloaded"):
+            await store(second, 2, 5000, "burn_in")
+        await asyncio.sleep(12)
+        await store(second, 2, 5000, "burn_in")
+
+    cluster = Cluster(500)
+    on_virtual_time(cluster.clock, scene())
+    assert cluster.worst_lag() < 10.5
+
+
 class Slowed(Cluster):
     """After 40 s its gates fold half of the ordinary load."""
 

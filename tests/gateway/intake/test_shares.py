@@ -21,7 +21,7 @@ from galewatch.gateway.intake.admission import (
 from galewatch.gateway.intake.intake import Intake
 from galewatch.gateway.intake.shares import SenderShares
 from galewatch.gateway.intake.window import BURST_MIN
-from galewatch.log.entries import Appended, BatchStored, FrameBatch
+from galewatch.log.entries import Appended, BatchStored, FrameBatch, Head
 from galewatch.log.ledger.basis import Basis
 from galewatch.policy.parse import default_policy_text, parse_policy
 
@@ -91,6 +91,7 @@ class StuckGates:
         self.settings = SimpleNamespace(policy=parse_policy(default_policy_text()))
         self.let_go = asyncio.Event()
         self.log = SimpleNamespace(append=self._append, book=self._book, status=lambda: asyncio.sleep(0))
+        self.log.barrier = self._barrier
         self.gates = SimpleNamespace(beside_gates=self._links)
 
     def _links(self, port):
@@ -101,6 +102,9 @@ class StuckGates:
 
     async def _append(self, kind, payload, batches, resend, basis, is_modest, is_hurried):
         return Appended(1, [BatchStored(1, batch.count) for batch in batches])
+
+    async def _barrier(self):
+        return Head(1, 1)
 
     async def _book(self, work_s, key=None):
         return 0
@@ -159,7 +163,7 @@ def test_facts_wait_for_the_gates_by_what_they_cost(one_period):
         running = asyncio.create_task(intake.run())
         for _ in range(2):
             await store(intake, FLOOD, 5000, "hw_errors")
-        await store(intake, FLOOD, 5000, "burn_in")
+        await store(intake, FLOOD, 2900, "burn_in")
         waiting = store(intake, FLOOD, 10)
         await store(intake, MODEST, 10, "burn_in")
         assert not waiting.done()

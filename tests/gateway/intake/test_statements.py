@@ -57,6 +57,8 @@ def on_five_gateways(scene):
 
 def test_one_gateways_flood_of_notices_holds_back_the_others_and_no_facts_or_modest_senders():
     async def scene(leader, intakes):
+        for intake in intakes:
+            intake._backend.let_go.set()
         await store(intakes[0], FLOOD, 110_000, "deploy")
         for count, intake in zip((20_000, 500), intakes[1:], strict=False):
             with pytest.raises(Unavailable, match="facts and deploy notices"):

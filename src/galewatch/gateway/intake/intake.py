@@ -26,12 +26,13 @@ from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.gate import records
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.intake.admission import Admission, Ticket
+from galewatch.gateway.intake.admission import OVERLOADED, Admission, Ticket
 from galewatch.gateway.intake.costs import Cost, CostEstimator, cost_of_patch, service_without_version
 from galewatch.gateway.intake.crowding import Crowding
 from galewatch.gateway.intake.departures import Departures
 from galewatch.gateway.intake.progress import FoldWatcher
 from galewatch.gateway.intake.serial_senders import SerialSenderDetector
+from galewatch.gateway.intake.window import STALE_S
 from galewatch.ingest.collector import no_version
 from galewatch.log.entries import BatchRefused, BatchStored, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis, Outdated
@@ -192,6 +193,20 @@ class Intake:
             key = f"{batch.producer}/{batch.seq}/{batch.digest}" if batch.producer else secrets.token_hex(8)
             while wait_s := await self._backend.log.book(work_s, key=key):
                 await asyncio.sleep(wait_s)
+            if cost.work > self.admission.window.largest:
+                await self._check_gates_are_current()
+
+    async def _check_gates_are_current(self) -> None:
+        """Slow gates may still be at another gateway's huge body, which no probe of this one has met."""
+        window = self.admission.window
+        if window.lag_s(time.monotonic()) < STALE_S:
+            head = await self._backend.log.barrier()
+            window.note_stored(0, head.index, head.position)
+            window.begin_probe(began := time.monotonic())
+            self._notifier.notify()
+            if await self._notifier.wait(lambda: not window.probes or window.probes[0].time > began, STALE_S):
+                return
+        raise Unavailable(OVERLOADED)
 
     async def _admit(self, sender: Hashable, cost: Cost) -> Ticket:
         ticket = self.admission.admit(sender, cost, time.monotonic())
