@@ -17,7 +17,7 @@ pulse.USUAL, pulse.HEAVY = (one._replace(blocked_s=16) for one in (pulse.USUAL, 
 
 def test_each_kind_of_process_that_hangs_is_replaced_and_paged_and_promises_hold(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(SOONER)
-    options = "--scale", "0.02", "--duration", "85", "--overload", "1", "--fault", "hang", "--json"
+    options = "--scale", "0.02", "--duration", "110", "--overload", "1", "--fault", "hang", "--json"
     run = subprocess.run(
         [sys.executable, "-m", "galewatch", "chaos", record := tmp_path / "record", *options],
         env=os.environ
@@ -32,5 +32,5 @@ def test_each_kind_of_process_that_hangs_is_replaced_and_paged_and_promises_hold
         *("replicas", "replicas #1", "cache", "gateway", "gateway #1"),
     }
     pages = (record / "seen" / "pager.jsonl").read_text()
-    for process in "log", "gate", "worker", "gateway", "executor":
+    for process in "log", "gate", "worker", "gateway", "executor", "cache":
         assert f"trouble {process}_silent" in pages
