@@ -14,7 +14,7 @@ def deal(columns, optional, table):
     readers, _ = look_up_readers(
         DealRoutes([Route(len(table) - 1, table[1:], False)]), columns[1], None, (0, 0)
     )
-    pieces = scattered(columns, optional, FIRST, readers, 0, len(readers), everyone=2**64 - 1)
+    pieces = scattered(columns, optional, FIRST, readers, everyone=2**64 - 1)
     return {reader: columns_from(*piece, FIRST) for reader, piece in pieces.items()}
 
 

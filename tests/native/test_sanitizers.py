@@ -23,7 +23,8 @@ FLAGS = [
 ]
 TESTS = [
     "tests/native",
-    *(f"tests/policy/test_{name}.py" for name in ("mover", "retired")),
+    *(f"tests/policy/test_{name}.py" for name in ("mover", "retired", "overtaken_rows")),
+    "tests/evidence/test_picking.py",
     *(f"tests/gate/commons/test_{name}.py" for name in ("rulings", "claims_in_one_round")),
 ]
 RUN_ON_LIBRARY = """

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import random
 import socket
-from functools import partial
 
 import pytest
 import uvloop
@@ -59,8 +58,7 @@ def test_far_more_than_a_socket_holds_is_sent_before_any_is_read(tmp_path, tls):
             while len(received) < len(sent):
                 received.append(await next_message(receiver))
                 if rest:
-                    content, is_control = rest.pop(0)
-                    sender.send(rng.choice([content, partial(bytes, content)]), is_control)
+                    sender.send(*rest.pop(0))
             assert received == sent
         near.close()
         with pytest.raises(EOFError):

@@ -36,19 +36,16 @@ static inline int is_early(const struct routing *run, uint64_t variant) {
     return (variant & run->early_bits) == run->early_bits || variant == run->early_variant;
 }
 
-// Gives rows `start` to `stop` their readers, one bit for each. Lists the rows of stated blocks, less the strays
+// Gives the rows before `stop` their readers, one bit for each. Lists the rows of stated blocks, less the strays
 // that are samples, and returns how many there are, or -1 at a series beyond the catalog.
-int64_t route_rows(
-    const struct directory *directory, const struct route *routes, const struct routing *run, int64_t start,
-    int64_t stop
-) {
+int64_t route_rows(const struct directory *directory, const struct route *routes, const struct routing *run, int64_t stop) {
     const struct directory d = *directory;
     const uint64_t *restrict series = run->series;
     uint64_t *restrict readers = run->readers;
     enum { CHUNK = 256 };
     uint64_t masks[CHUNK];
     int64_t count = 0;
-    for (; start < stop; start += CHUNK) {
+    for (int64_t start = 0; start < stop; start += CHUNK) {
         const int64_t end = stop - start < CHUNK ? stop : start + CHUNK;
         // The tables are too big for the cache, so this loop only asks for each row's place.
         for (int64_t row = start; row < end; row++) {
@@ -111,10 +108,10 @@ static inline uint64_t bystanders(const struct columns *c, const uint64_t *reade
 
 // Adds up each reader's rows, and its extras.
 int64_t count_rows(
-    const struct columns *c, const uint64_t *readers, uint64_t everyone, int64_t start, int64_t stop,
+    const struct columns *c, const uint64_t *readers, uint64_t everyone, int64_t stop,
     int64_t counts[restrict 2][NOBODY + 1]
 ) {
-    for (int64_t end; start < stop; start = end) {
+    for (int64_t start = 0, end; start < stop; start = end) {
         end = stop - start < STRETCH ? stop : start + STRETCH;
         for (int64_t row = start; row < end; row++) {
             uint64_t left = readers[row];
@@ -138,13 +135,13 @@ struct outlets {
 };
 
 int64_t scatter_rows(
-    const struct columns *columns, const uint64_t *readers, uint64_t everyone, int64_t start, int64_t stop, int64_t base,
+    const struct columns *columns, const uint64_t *readers, uint64_t everyone, int64_t stop, int64_t base,
     const struct outlets *outlets
 ) {
     const struct columns c = *columns;
     struct outlets next = *outlets;
     struct row unread[STRETCH];
-    for (int64_t end; start < stop; start = end) {
+    for (int64_t start = 0, end; start < stop; start = end) {
         end = stop - start < STRETCH ? stop : start + STRETCH;
         const int64_t may_have_extras = has_extras(&c, start, end);
         next.rows[NOBODY] = unread;

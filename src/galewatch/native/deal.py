@@ -21,10 +21,10 @@ Optionals = Sequence[Integers | None]
 """Variants, pods, kinships and targets."""
 
 _Counts, _Outlets = c_int64 * (2 * CONSUMERS_MAX + 2), c_char_p * (2 * CONSUMERS_MAX + 2)
-_route = kernel("route_rows", c_void_p, c_void_p, c_char_p, c_int64, c_int64, brief=True)
+_route = kernel("route_rows", c_void_p, c_void_p, c_char_p, c_int64, brief=True)
 _renumber = kernel("renumber_rows", c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
-_count = kernel("count_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_void_p)
-_scatter = kernel("scatter_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_int64, c_void_p)
+_count = kernel("count_rows", c_char_p, c_void_p, c_uint64, c_int64, c_void_p)
+_scatter = kernel("scatter_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_void_p)
 _in_use = kernel("columns_in_use", c_char_p, c_int64, brief=True)
 _spread = kernel("spread_rows", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p)
 unfilled_bytes: Callable[[None, int], bytes] = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(
@@ -80,25 +80,18 @@ def look_up_readers(
     count = len(series)
     readers, stated = np.empty(count, np.uint64), np.empty(count, np.int64)
     columns = _addresses_or_null((series, variants, readers.view(np.int64), stated), count)
-    found = _route(*routes.addresses, array("q", [*columns, *early]).tobytes(), 0, count)
+    found = _route(*routes.addresses, array("q", [*columns, *early]).tobytes(), count)
     return readers, stated[: routes.directory.check(found)].tolist()
 
 
 def scattered(
-    columns: Columns,
-    optional: Optionals,
-    base: int,
-    readers: NDArray[np.uint64],
-    start: int,
-    stop: int,
-    everyone: int,
+    columns: Columns, optional: Optionals, base: int, readers: NDArray[np.uint64], everyone: int
 ) -> dict[int, tuple[bytes, bytes]]:
-    """The rows from `start` to `stop` and their extras, for each reader that has any. A target's `up` goes
-    to `everyone`."""
-    plain, at = addresses(columns), address(readers, np.uint64, stop := min(stop, len(columns[0])))
-    source = array("q", plain + _addresses_or_null(optional, stop))
+    """Returns the rows and the extras of each reader that has any. A target's `up` goes to `everyone`."""
+    plain, at = addresses(columns), address(readers, np.uint64, count := len(columns[0]))
+    source = array("q", plain + _addresses_or_null(optional, count))
     counts, outlets, pieces = _Counts(), _Outlets(), {}
-    _count(source.tobytes(), at, everyone, start, stop, counts)
+    _count(source.tobytes(), at, everyone, count, counts)
     rows, extras = counts[:CONSUMERS_MAX], counts[CONSUMERS_MAX + 1 :]
     for reader in compress(range(CONSUMERS_MAX), rows):
         pieces[reader] = outlets[reader], outlets[CONSUMERS_MAX + 1 + reader] = (
@@ -107,7 +100,7 @@ def scattered(
         )
     if not any(extras):
         source = array("q", [*plain, 0, 0, 0, 0])
-    _scatter(source.tobytes(), at, everyone, start, stop, base, outlets)
+    _scatter(source.tobytes(), at, everyone, count, base, outlets)
     return pieces
 
 

@@ -12,7 +12,6 @@ import asyncio
 import contextlib
 import socket
 import ssl
-from collections.abc import Callable
 from typing import NamedTuple, cast
 
 from galewatch.cluster.config import LocalMachine, Machine, Port
@@ -32,14 +31,10 @@ class Message(NamedTuple):
     """It is for the process, and not for the part that runs in it."""
 
 
-Content = bytes | Callable[[], bytes]
-"""A message, or a function that the channel's helper thread calls to make it."""
-
-
 class Channel:
     """Neither sending nor reading ever waits. Only one thread may use a channel at a time.
 
-    What the socket has no room for, or would take long to make or encrypt, is left to a helper thread. That
+    What the socket has no room for, or would take long to encrypt, is left to a helper thread. That
     backlog needs no limit of its own, because the history limits how much of the log is under way.
     """
 
@@ -54,16 +49,9 @@ class Channel:
     def fileno(self) -> int:
         return self._socket.fileno()
 
-    @property
-    def leaves_the_machine(self) -> bool:
-        return self._socket.family != socket.AF_UNIX
-
-    def send(self, content: Content, is_control: bool = False) -> None:
+    def send(self, content: bytes, is_control: bool = False) -> None:
         """If the other end has gone, the message is dropped, and the next `read` says so."""
-        if callable(content):
-            self._sender.send_when_made(lambda: _with_header(content(), is_control))
-        else:
-            self._sender.send(*_with_header(content, is_control))
+        self._sender.send(*_with_header(content, is_control))
 
     def read(self, bytes_max: int | None = None) -> Message | None:
         """Returns the next message if all of it has come. Raises `EOFError` once the channel has broken."""

@@ -38,7 +38,7 @@ class Sender:
         """The sender owns the socket. Its helper thread calls `on_drained` whenever it has caught up."""
         self._socket, self._encryption, self._on_drained = connection, encryption, on_drained
         self._backlog = deque[tuple[Callable[[], Iterable[Piece]], int]]()
-        """What makes each message's bytes as they go on the wire, and its size if that is known."""
+        """What makes each message's bytes as they go on the wire, and its size."""
         self._sending = threading.Condition(threading.Lock())
         self._helper: threading.Thread | None = None
         self._is_closed = False
@@ -56,12 +56,6 @@ class Sender:
                 [self._encryption.encrypt(pieces)] if self._encryption else pieces
             ):
                 self._leave_to_helper(rest.copy, sum(map(len, rest)))
-
-    def send_when_made(self, make_pieces: Callable[[], Sequence[Piece]]) -> None:
-        """The helper thread calls the function when the message's turn has come."""
-        with self._sending:
-            if not self._is_closed:
-                self._leave_to_helper(lambda: self._in_chunks(make_pieces()), 0)
 
     def close(self) -> None:
         """Whatever has not been sent is lost."""

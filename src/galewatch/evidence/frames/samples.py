@@ -277,7 +277,7 @@ class Samples:
         return pieces
 
     def _scattered(self, readers: NDArray[np.uint64], everyone: int = 0) -> dict[int, tuple[bytes, bytes]]:
-        return scattered(*self._sendable(), self.spans[0][0], readers, 0, len(readers), everyone)
+        return scattered(*self._sendable(), self.spans[0][0], readers, everyone)
 
     def _sendable(self) -> tuple[Columns, Optionals]:
         if not self.is_resolved:
