@@ -94,6 +94,7 @@ A pass may now have 600,000 positions, where 200,000 cut each round of a hundred
 
 - The first version sized a consumer's bits by the catalog's blocks. A fleet with no signal about tenants has no block for them, and its shards failed at the first new tenant.
 - A reader that fell back on the log opened a whole read's frames. One of those may be a frame that gates died on and have set aside, so it now opens only those of its plan.
+- Every consumer got every change of bits. At a hundred times an epoch frees 2.4 million slots, which made 29 MB for each. Of a large change, each now gets only its own part.
 - A shard that waited for frames left its sockets unread, and its event loop spun.
 - The cache first passed descriptors over a socket of its own, which the simulator could not run. A reader now opens `/proc/PID/fd/N` after an ordinary call, and checks the inode.
 

@@ -379,6 +379,7 @@ def series_of(world, is_own):
 def test_each_slice_is_the_whole_world_restricted_to_its_subjects(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
     monkeypatch.setattr(opening, "PIECE_BYTES", 500)
+    monkeypatch.setattr("galewatch.evidence.frames.planning.SHARED_CHANGES_MAX", [2, 4096][seed // 2 % 2])
     stage, frames = Stage(seed), []
     for follow in stage.edit().values():
         follow()

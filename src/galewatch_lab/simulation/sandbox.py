@@ -109,6 +109,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "galewatch.wire.instances._live": _PerProcess(),
         "galewatch.wire.local._is_offered": lambda *_: False,
         "galewatch.frame_cache.store.KEPT_S": 1.0,  # Readers then also miss, and few real files are open.
+        "galewatch.evidence.frames.listed_rows.LISTED_SERIES_MIN": 0,
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.process.Folder": open_folder,

@@ -12,6 +12,7 @@ from galewatch.evidence.deploys.storage.unlisted import Unlisted
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts.absent import Absentees
 from galewatch.evidence.facts.early import WaitingRoom
+from galewatch.evidence.frames import listed_rows
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.retraction import Retraction
@@ -73,6 +74,7 @@ def shrink_limits(monkeypatch):
         small = ration._replace(burst=bursts.get(name, 3), per_s=ration.per_s and 2.0)
         monkeypatch.setitem(rations.RATIONS, name, small)
     monkeypatch.setattr(rations, "SERVICES_PER_LIMIT", 20)
+    monkeypatch.setattr(listed_rows, "LISTED_SERIES_MIN", 0)
     monkeypatch.setattr(summarize_inventory, "TARGETS_PER_PIECE", 5)
     monkeypatch.setattr(incidents, "OPENS_AT_HOSTS", 2)
     for of in slots.SPARE_MIN:

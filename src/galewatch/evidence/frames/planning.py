@@ -7,9 +7,10 @@ Invariant: a consumer gets exactly the rows that `route_rows` would give it, wer
 """
 
 from bisect import bisect_left
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import NO_HOST
@@ -25,10 +26,32 @@ from galewatch.native.library import Integers
 from galewatch.native.pick import Marks, packed_bits
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.schema import Subject
-from galewatch.policy.slices.audience import consumers_in
+from galewatch.policy.slices.audience import Bits, consumers_in
 from galewatch.policy.slices.cutter import Cutter
 
+SHARED_CHANGES_MAX = 4096
+"""Consumers all get the same changes, up to so many. Of more, such as an epoch's, each gets only its own."""
 _BEYOND_ALL = 2**63 - 1
+
+
+class _Changes(NamedTuple):
+    slots: Integers
+    readers: Bits
+    differences: Bits
+    """For each slot: the consumers whose bit has changed."""
+
+    def encoded(self, consumer: int | None = None) -> tuple[bytes, bytes]:
+        own = slice(None) if consumer is None else np.flatnonzero(self.differences >> consumer & 1)
+        return self.slots[own].astype(np.uint32).tobytes(), self.readers[own].astype(np.uint64).tobytes()
+
+
+class _Stretch(NamedTuple):
+    shared: Stretch
+    large_changes: dict[Subject, _Changes]
+
+    def of(self, consumer: int) -> Stretch:
+        own = {of: changes.encoded(consumer) for of, changes in self.large_changes.items()}
+        return replace(self.shared, readers=self.shared.readers | own) if own else self.shared
 
 
 class RowPlanner:
@@ -38,8 +61,9 @@ class RowPlanner:
         self._told = {of: table.copy() for of, table in cutter.tables.items()}
         """The readers of each slot, as consumers will have them after the stretches so far."""
         self._kinds = InstanceKinds(cutter.world.catalog)
+        cutter.take_rerouted()  # Both are current, and need only what follows.
         self._read_shape()
-        self._stretches, self._withheld = list[Stretch](), list[Integers]()
+        self._stretches, self._withheld = list[_Stretch](), list[Integers]()
         self._named: dict[int, list[PackedSamples]] = {}
         self.begin(OpenedRun.read([]))
 
@@ -96,26 +120,31 @@ class RowPlanner:
         if rows := doubtful_rows(frames, world, self._stated, trusts_lists, self._unlabelled_through):
             self._route_by_name(rows)
 
-    def _stretch_to(self, end: int) -> Stretch:
-        cutter, shape, changes = self._cutter, self._shape, {}
+    def _stretch_to(self, end: int) -> _Stretch:
+        cutter, shape, small, large = self._cutter, self._shape, {}, {}
         if cutter.routes is not self._routes:
             self._read_shape()
-        rerouted, catalog = cutter.take_rerouted(), cutter.world.catalog
-        if rerouted is None or self._kinds.epoch_start != catalog.epoch_start:
+        (rerouted, is_reseated), catalog = cutter.take_rerouted(), cutter.world.catalog
+        if self._kinds.epoch_start != catalog.epoch_start:
             self._kinds = InstanceKinds(catalog)
-        elif len(rerouted.get("instance", ())):
+        elif "instance" in rerouted:
             self._kinds.add(catalog, rerouted["instance"])
-        for of, table in cutter.tables.items():
-            if rerouted is not None and not len(rerouted.get(of, ())):
-                continue
-            told, candidates = self._told_like(of, table), slice(None) if rerouted is None else rerouted[of]
-            are_changed = (told[candidates] ^ table[candidates]) & told.dtype.type(cutter.audience.everyone)
-            slots = np.flatnonzero(are_changed)
-            slots = slots if rerouted is None else rerouted[of].take(slots)
-            told[candidates] = table[candidates]
-            if len(slots):
-                changes[of] = slots.astype(np.uint32).tobytes(), table.take(slots).astype(np.uint64).tobytes()
-        return Stretch(None if self._shape == shape else self._shape, changes, end)
+        for of in cutter.tables if is_reseated else rerouted:
+            changes = self._changes_among(of, None if is_reseated else rerouted[of])
+            if len(changes.slots) > SHARED_CHANGES_MAX:
+                large[of] = changes
+            elif len(changes.slots):
+                small[of] = changes.encoded()
+        return _Stretch(Stretch(None if self._shape == shape else self._shape, small, end), large)
+
+    def _changes_among(self, of: Subject, candidates: Integers | None) -> _Changes:
+        """Finds the slots whose readers are not as told, and takes them as told. None stands for all."""
+        table, among = self._cutter.tables[of], slice(None) if candidates is None else candidates
+        told = self._told_like(of, table)
+        differences = (told[among] ^ table[among]) & told.dtype.type(self._cutter.audience.everyone)
+        told[among], places = table[among], np.flatnonzero(differences)
+        slots = places if candidates is None else candidates.take(places)
+        return _Changes(slots, table.take(slots), differences.take(places))
 
     def _route_by_name(self, sent: Samples) -> None:
         is_labelled = sent.frames[0].entry.index > self._unlabelled_through
@@ -137,7 +166,9 @@ class RowPlanner:
         With it a consumer's bits are those of this moment."""
         frames, self._taken = self._run.frames[self._taken : self._routed], self._routed
         last = self._stretch_to(0)
-        stretches = self._stretches + [last] * bool(last.readers or last.shape)
+        stretches = self._stretches + [last] * bool(
+            last.shared.readers or last.shared.shape or last.large_changes
+        )
         if not stretches:
             return {}
         frame_range, contents = None, []
@@ -147,12 +178,13 @@ class RowPlanner:
             contents = [OpenedRun(frames).content] if self._sends_frames else []
         withheld, named = b"".join(positions.tobytes() for positions in self._withheld), self._named
         self._stretches, self._withheld, self._named = [], [], {}
-        return {
-            consumer: RowPlan(
-                consumer, frame_range, stretches, withheld, named.get(consumer, []), [*contents]
+        plans = {}
+        for consumer in consumers_in(self._cutter.audience.everyone):
+            own = [stretch.of(consumer) for stretch in stretches]
+            plans[consumer] = RowPlan(
+                consumer, frame_range, own, withheld, named.get(consumer, []), [*contents]
             )
-            for consumer in consumers_in(self._cutter.audience.everyone)
-        }
+        return plans
 
 
 def _are_changed_or_special(sent: Samples, resolved: Samples) -> Marks:

@@ -29,17 +29,19 @@ Cuts = defaultdict[int, Cut]
 class Cutter:
     def __init__(self, world: World, audience: Audience) -> None:
         self.world = world
+        self._rerouted: defaultdict[Subject, list[int]] | None = None
+        """It is None until somebody has asked for it."""
         self._seat(audience)
 
     def _seat(self, audience: Audience) -> None:
         catalog = self.world.catalog
         self.audience, self._reads_across = audience, reads_across(self.world.policy)
-        narrowest = np.min_scalar_type(audience.everyone)  # Every row looks into one of these tables.
+        narrowest = np.min_scalar_type(audience.everyone)
         self._readers: dict[Subject, Bits] = {
             of: audience.table(self.world.topology, of).astype(narrowest) for of in TARGETS
         }
         """By slot. A blank slot has none."""
-        self._rerouted: defaultdict[Subject, list[int]] | None = None
+        self._is_reseated = True
         if self._reads_across:
             self._readers["service"].fill(audience.everyone)
         for of in TARGETS:
@@ -68,10 +70,12 @@ class Cutter:
         """The readers of each slot."""
         return self._readers
 
-    def take_rerouted(self) -> dict[Subject, Numbers] | None:
-        """Returns the slots whose readers may have changed since the last call, or None if any may have."""
-        rerouted, self._rerouted = self._rerouted, defaultdict(list)
-        return None if rerouted is None else {of: np.array(slots, np.int64) for of, slots in rerouted.items()}
+    def take_rerouted(self) -> tuple[dict[Subject, Numbers], bool]:
+        """Returns the slots whose readers patches have set since the last call, which include all that have
+        got a name. It also says whether a change of audience may have changed any others."""
+        rerouted, is_reseated = self._rerouted or dict[Subject, list[int]](), self._is_reseated
+        self._rerouted, self._is_reseated = defaultdict(list), False
+        return {of: np.array(slots, np.int64) for of, slots in rerouted.items() if slots}, is_reseated
 
     def _note_rerouted(self, of: Subject, slots: Iterable[int]) -> None:
         """Call it for every write to the tables."""
