@@ -146,6 +146,37 @@ def test_a_calm_move_reads_as_any_other_and_is_stored_in_one_way(shape, monkeypa
     assert min(ways[True], ways[False]) > 50
 
 
+def rested(stage, seconds):
+    for _ in range(seconds // 20):
+        stage.expire(20)
+    return stage.observations.histories.ledgers.get(stage.observations.histories.series_of("cart"))
+
+
+@pytest.mark.parametrize(("deployed_s_ago", "remembered"), [(600, 1), (1000, 0)])
+def test_a_host_that_joins_while_a_deploy_can_be_rolled_back_is_remembered(deployed_s_ago, remembered):
+    stage = Stage()
+    stage.deploy("v2")
+    rested(stage, deployed_s_ago)
+    stage.edit(inventory=fleet(on=["h1", "h2", "h3"]))
+    assert len(rested(stage, 400).joined) == remembered
+
+
+def test_a_version_that_becomes_ready_long_after_its_deploy_has_served():
+    stage = Stage()
+
+    def list_pods(ready):
+        pods = [{"id": f"p{number}", "host": "h0", "version": "v2", "ready": ready} for number in range(3)]
+        service = {"id": "cart", "group": "g", "tenant": "t", "version": "v2", "instances": pods}
+        touched = stage.world.apply(msgspec.convert({"services": [service]}, Patch), stage.time)
+        stage.observations.follow(touched, stage.head, stage.time)
+        return stage.observations.notices("cart")[-1].never_ready
+
+    stage.deploy("v2")
+    assert list_pods(ready=False)
+    rested(stage, 1000)
+    assert not list_pods(ready=True)
+
+
 def departed_after(*edits):
     """Returns the past of an instance that left after two bad samples, as it reads after these edits."""
     stage = Stage()

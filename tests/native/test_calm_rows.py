@@ -4,14 +4,18 @@ import math
 import random
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 
+from galewatch.errors import Malformed
 from galewatch.evidence.frames import provenance
 from galewatch.native import table as tables
 from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.frozen import FrozenTable, Scratch
+from galewatch.native.hearing import HostHearing
 from galewatch.native.layouts import CLEAR, FIRING
+from galewatch.native.parting import Parting
 from galewatch.native.table import ConditionTable, Rule
 
 START, SLOTS, EVERY = 1.8e9, 12, np.arange(12)
@@ -32,6 +36,7 @@ class Folded:
         self.table, self.routes = ConditionTable(slots=SLOTS, gives_hints=True, **shape), Routes(SLOTS)
         self.routes.by_series["table"] = self.routes.add_signal([self.table], EVERY)
         self.table.choices[::2] = 1
+        self.parting, self.hearing = Parting([self.table], [], [self.table]), HostHearing(4, [], [self.table])
         if not has_calm_rows:
             self.table.native.rest_plan = None
 
@@ -60,6 +65,8 @@ class Folded:
             table.health(EVERY, time).tolist(),
             [table.near(EVERY, state, 1).tolist() for state in (CLEAR, FIRING)],
             list(map(table.is_calm, slots)),
+            list(map(self.parting.pack, slots)),
+            self.hearing.marks(EVERY % 4, 1.0, time).tolist(),
         )
 
 
@@ -125,6 +132,15 @@ def disturb(table, choice, slot, time, position):
     return table.give_back_room()
 
 
+def check_parting(folded, slot):
+    """The packed rows of an instance that leaves read as the table's own do, and a cut is noticed."""
+    packed, table = folded.parting.pack(slot), folded.table
+    ((traces, rows),) = msgspec.msgpack.decode(folded.parting.read(packed))
+    assert ([traces], rows) == (msgspec.msgpack.decode(table.pasts_at([slot])), table.parted_rows(slot))
+    with pytest.raises(Malformed):
+        folded.parting.read(packed[:-1])
+
+
 def compare(shape, seed):
     """Returns how often a row was full, calm, and calm with chunks."""
     rng, folds = random.Random(seed), [Folded(shape, True), Folded(shape, False)]
@@ -147,6 +163,7 @@ def compare(shape, seed):
         forms.update(calm=int((table.first >= 2**31).sum()), rows=table.native.held)
         forms.update(chunks=table.native.chunks.used - 1)
         assert table.native.held == table.count_rows(EVERY)
+        check_parting(folds[0], step % SLOTS)
     return forms
 
 
