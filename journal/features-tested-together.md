@@ -35,6 +35,7 @@ At first the record's field kept its name with the new meaning. Six stored logs 
 - The list of orders was the same after a restart, and had no password, routing key or token.
 - After the upgrade, 0.9.0's pages still stood, its `operate` token was an admin, its keys were still known, and its failed steps could be retried by incident.
 - Inventories, sites' sizes and `/metrics` did not show the hidden tenant.
+- In one process, 120 seeded walks mixed incidents with `wait_for`, teams' orders, stops, retractions, hosts that left and edits that dropped a step, and were folded again in other layouts. Two failed, and both were the judge's fault: it took the pages to be at rest while one was still to be reworded. It now waits for that too, and four such walks are in the tests.
 
 ## What was kept
 

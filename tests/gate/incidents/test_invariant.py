@@ -116,7 +116,8 @@ class Walk(RackRig):
             self.deliver()
             before = self.pages
             self.wait(1)
-            if self.pages == before and not self.gate.memory.pages.to_reroute:
+            pending = self.gate.memory.pages
+            if self.pages == before and not (pending.to_reroute or pending.to_reword):
                 break
         state, sources = self.gate.memory.incidents, self.gate.coordinator.pages._sources
         members = {

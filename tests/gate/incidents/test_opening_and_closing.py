@@ -3,7 +3,9 @@
 from galewatch.evidence.causes import Culprit
 from galewatch.gate import records
 from galewatch.gate.commons import incidents
+from galewatch.gate.shard import symptom_checks
 from galewatch.gate.view.listings import ListingRequest, listed
+from galewatch.policy.parse import default_policy_text
 from tests.gate.incidents.racks import POLICY, RACKS, WITH_A_SERVICE_KIND, RackRig, host_entry
 from tests.gate.rig import Rig, refolded
 
@@ -133,3 +135,27 @@ def test_a_service_that_fails_as_a_whole_is_a_member_while_only_the_incidents_ho
     assert rig.incidents()[0].services == 0 and key in rig.at()
     rig.cure("b0")
     assert rig.incidents()[0].services == 1
+
+
+def test_a_service_with_too_many_failing_instances_to_list_is_no_member(monkeypatch):
+    monkeypatch.setattr(symptom_checks, "FAILING_INSTANCES_MAX", 0)
+    rig = RackRig(WITH_A_SERVICE_KIND)
+    rig.record(records.SetMode("replace", "shadow"))
+    rig.ail("hw_errors", *A)
+    rig.ail("probe", "a0")
+    assert rig.members() == A
+
+
+def test_a_service_whose_errors_are_put_down_to_the_rack_joins_wherever_else_it_fails():
+    policy = default_policy_text().replace(
+        b"\nactions:\n",
+        b"\nactions:\n  bounce: {target: service, when: [{condition: service_errors, is: firing}]}\n",
+    )
+    rig = Rig(policy)
+    rig.fail(*(f"h{number}" for number in range(5)))
+    rig.bad_deploy("s6", "v2")
+    rig.wait(0.01)
+    assert rig.gate.memory.incidents.failures["bounce", "s6"] == ("h6", "h7")
+    assert (1, "service:s6") not in rig.gate.memory.incidents.members
+    rig.vote("rollback_deploy", "s6", "nnnnn", cause=Culprit("rack", "r0"))
+    assert (1, "service:s6") in rig.gate.memory.incidents.members

@@ -205,3 +205,10 @@ def test_a_scoped_hold_on_a_host_does_not_replace_its_authors_wider_one():
     rig.ail("probe", "a0")
     rig.vote_for_all()
     assert rig.taken("replace") == []
+
+
+def test_a_refused_retry_of_a_kind_that_is_no_step_names_no_ladder():
+    rig = RackRig()
+    rig.ail("unit_failed", "a0")
+    rig.run_and_settle()
+    assert "has taken no drain of a0 that failed" in rig.retry("drain", "a0").message

@@ -138,7 +138,7 @@ class Retries(Component):
                 return f"{kind} of {target} is still settling, so it may yet help"
             if _has_failed(check, state) and (bar := self._bar_to(check, state)):
                 return f"the agent cannot take {kind} of {target} again, because {bar}"
-        if last and all(check.kind != kind for check in last):
+        if kind in self._summary.steps and last and all(check.kind != kind for check in last):
             return f"the last step that the agent took on {target} was {last[-1].kind}, and not {kind}"
         return (
             f"the agent has taken no {kind} of {target} that failed or did not help, and whose symptom lasts."
