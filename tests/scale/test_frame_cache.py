@@ -3,15 +3,21 @@
 import asyncio
 import gc
 from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
+from zstandard import ZstdError
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
+from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.opened import frames_in
-from galewatch.frame_cache import shared_file, sources, store
+from galewatch.evidence.frames.plans import FrameRange, RowPlan
+from galewatch.frame_cache import client, shared_file, sources, store
 from galewatch.frame_cache.api import Chunk
+from galewatch.frame_cache.process import FrameCache
 from tests.evidence.test_picking import plain_frame
 from tests.policy.test_topology import founded
 
@@ -60,10 +66,63 @@ def test_a_shared_file_outlasts_its_maker_and_is_never_taken_for_another():
         shared_file.mapped(address)
 
 
-def test_an_unreadable_frame_does_not_cost_its_neighbours():
-    frames = [plain_frame(founded(30), 10, first) for first in (1, 11, 21)]
+def positions_filled(entries, planned, monkeypatch):
+    """Returns the first positions of the frames that a reader gets for a plan, by way of a cache."""
+
+    async def read_log(from_index, *_):
+        return [entry for entry in entries if entry.index >= from_index]
+
+    async def main():
+        log_client, local_machine = SimpleNamespace(entries=read_log), SimpleNamespace(machine=None)
+        cache = FrameCache(local_machine, log_client)
+        link = SimpleNamespace(call=lambda _, index, __: cache._share(index))
+        monkeypatch.setattr(client, "Link", lambda *_: link)
+        monkeypatch.setattr(client, "start_cache", AsyncMock())
+        first, last, rows = planned[0], planned[-1], sum(entry.count for entry in planned)
+        plan = RowPlan(
+            0, FrameRange(first.index, last.index, first.first, last.last + 1, rows), [], b"", [], []
+        )
+        async with cache._tasks:
+            await client.CacheClient(local_machine, log_client).fill(plan)
+        return [
+            position for content in plan.frames for position in frames_in(content).table["first"].tolist()
+        ]
+
+    return asyncio.run(main())
+
+
+def three_frames():
+    return [plain_frame(founded(30), 10, first) for first in (1, 11, 21)]
+
+
+def test_an_unreadable_frame_does_not_cost_its_neighbours(monkeypatch):
+    frames = three_frames()
     frames[1] = replace(frames[1], count=9)
-    assert frames_in(sources.opened(frames)).table["first"].tolist() == [1, 21]
+    assert 1 in positions_filled(frames, frames[:1], monkeypatch)
+    assert 21 in positions_filled(frames, frames[2:], monkeypatch)
+
+
+@pytest.mark.parametrize("error", [MemoryError(), ZstdError("Allocation error: not enough memory")], ids=repr)
+def test_a_cache_that_is_short_of_memory_costs_its_readers_no_frame(error, monkeypatch):
+    """A shard that lacked one would fail on a sound entry, which the gates might then set aside."""
+    frames, opened, share, is_in_cache = three_frames(), Frame.opened, FrameCache._share, False
+
+    async def share_with_little_memory(cache, index):
+        nonlocal is_in_cache
+        is_in_cache = True
+        try:
+            return await share(cache, index)
+        finally:
+            is_in_cache = False
+
+    def open_unless_short(some):
+        if is_in_cache and any(frame.entry.first == 11 for frame in some):
+            raise error
+        return opened(some)
+
+    monkeypatch.setattr(FrameCache, "_share", share_with_little_memory)
+    monkeypatch.setattr(Frame, "opened", staticmethod(open_unless_short))
+    assert positions_filled(frames, frames, monkeypatch) == [1, 11, 21]
 
 
 def test_nobody_waits_for_a_source_that_has_failed_until_it_has_answered_again(monkeypatch):

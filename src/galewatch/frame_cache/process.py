@@ -119,5 +119,8 @@ class FrameCache:
         """It tries twice, since a fetch that began before the entry was committed may end without it."""
         if not (held := await self._held(index) or await self._held(index)):
             return None
-        file = await asyncio.shield(held.opened())
+        try:
+            file = await asyncio.shield(held.opened())
+        except Exception as error:  # The reader then opens those frames that its plan names.
+            raise Unavailable(f"it cannot open the frames around entry {index}: {error!r}") from error
         return SharedChunk(held.chunk.first_index, held.chunk.last_index, file.address)

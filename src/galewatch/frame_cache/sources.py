@@ -57,18 +57,8 @@ def _frames_among(entries: list[Entry]) -> list[Entry]:
 
 
 def opened(frames: list[Entry]) -> bytes:
-    """Opens those that are readable. Gates set any other aside, so no plan names it."""
-    try:
-        return OpenedRun.read(frames).content
-    except Exception:
-        return OpenedRun.read(list(filter(_is_readable, frames))).content
-
-
-def _is_readable(frame: Entry) -> bool:
-    try:
-        return bool(OpenedRun.read([frame]).content)
-    except Exception:
-        return False
+    """Opens them all, or raises. An error may be the process's own, so it never marks a frame as bad."""
+    return OpenedRun.read(frames).content
 
 
 class NearSource(Generic[Answer]):
