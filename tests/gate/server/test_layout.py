@@ -1,13 +1,18 @@
 """Members take turns to change their numbers of shards."""
 
+import asyncio
 import json
+from types import SimpleNamespace
 
 import pytest
 
+from galewatch.cluster.config import Machine
 from galewatch.gate.api import LayoutStatus
 from galewatch.gate.parts import assembly
+from galewatch.gate.server import layout
 from galewatch.gate.server.layout import is_its_turn
 from galewatch.gate.transport import Layout
+from galewatch.wire.gate_parts import Capacity, installed_release
 from tests.cluster import running_cluster, samples
 from tests.gate.server.conftest import ALL, await_seal, planting
 from tests.programs import eventually
@@ -63,3 +68,20 @@ def test_gates_change_their_layouts_one_at_a_time_and_leave_two_running():
     assert is_its_turn(1, [stance(0), *wishing[2:]])
     assert is_its_turn(1, wishing[3:])
     assert not is_its_turn(1, [stance(3), stance(4, is_current=False)])
+
+
+def test_a_new_member_gives_no_parts_to_the_member_that_it_replaces(monkeypatch):
+    """The gates list both for a while. The old one runs a gate of its own, and is about to be stopped."""
+    old, new, worker = (
+        Machine(f"n{number}", "localhost", 20 * number, 0, number == 1) for number in (1, 6, 11)
+    )
+
+    async def ask(machines, *_):
+        return {machine.name: Capacity(8, installed_release()) for machine in machines}
+
+    monkeypatch.setattr(layout, "Fanout", lambda *_: SimpleNamespace(ask=ask))
+    monkeypatch.setattr(layout.roster, "read", lambda _: SimpleNamespace(machines=[old, new, worker]))
+    monkeypatch.setattr(layout.roster, "locate", lambda _, machine: machine)
+    monkeypatch.setattr(layout.sizing, "usable_cores", lambda _: 8)
+    chooser = layout.LayoutChooser(SimpleNamespace(machine=new.as_member(), fixed={"shards": 4}))
+    assert set(asyncio.run(chooser.begin(1000)).cores) == {new.as_member(), worker}

@@ -141,11 +141,11 @@ class LayoutChooser:
         return Layout(chosen.shards, chosen.deciders) if chosen.shards else ONE_PROCESS
 
     def _others(self, machines: Iterable[Machine]) -> list[Machine]:
-        """Returns the zone's other machines, but for those that are shunned."""
+        """Returns the zone's workers that are not shunned. In a replacement the list has a second member,
+        which runs a gate of its own, and may still have this one as a worker."""
         now, member = time.monotonic(), self._member
-        others = (
-            machine for machine in machines if machine.zone == member.zone and machine.name != member.name
-        )
+        workers = (machine for machine in machines if machine.zone == member.zone and not machine.holds_log)
+        others = (machine for machine in workers if machine.name != member.name)
         located = (roster.locate(self._local_machine, machine) for machine in others)
         return [machine for machine in located if self._shunned_until.get(machine, now) <= now]
 
