@@ -148,7 +148,9 @@ class LogClient:
             raise Unavailable("no member of the log answers")
         # What ails that member's disk is not this machine's to report.
         waiting_for = None if status.ready else status.waiting_for
-        return msgspec.structs.replace(status, waiting_for=waiting_for, troubles=[], free_bytes=None)
+        return msgspec.structs.replace(
+            status, waiting_for=waiting_for, troubles=[], free_bytes=None, disk_days_left=None
+        )
 
     async def fewest_copies(self) -> int:
         """Of any entry that is not archived, as the nearest member counts them now."""
