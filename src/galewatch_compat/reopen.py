@@ -184,6 +184,8 @@ class Reopening:
         for entry, _ in self._editor.walk(entries, samples, self._unlabelled_through):
             if ends_round := rounds.ends_round(entry, stepwise):
                 self._editor.survey_if_due(self.observations.time)
+                if turns := self._noted.extra_turns.get(self.clock.position):
+                    self._shard.take_extra_turns(turns)
             self._keep_any_refusal(entry)
             if effect := entry.holds_record and self._effect_at(entry.first):
                 record = records.unpack_record(entry.payload)
@@ -239,7 +241,7 @@ class Reopening:
         saved, memory = self._saved, self._saved.memory
         machines = self._noted.machines or memory.roster.machines
         memory.roster, memory.chores_steady, memory.stop_seen_at = Roster(), self.clock.steady, 0
-        memory.chores_time = self.observations.time
+        memory.chores_time, memory.is_backed_up = self.observations.time, False
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
         # Marks hold only the cases that last, and the result should not show which seal it began from.

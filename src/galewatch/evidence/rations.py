@@ -40,8 +40,8 @@ RATIONS = {
     "redeploys": Ration(500, 200.0),
     # Turns at judging a version that a deploy has replaced.
     "verdicts": Ration(1500, 200.0),
-    # Services whose verdicts are taken in one round.
-    "reviews": Ration(200),
+    # Services whose verdicts are taken in one round. It has room for the dealer's extra turns.
+    "reviews": Ration(400),
     # Samples of instances that are not listed yet. One wide service may send them all, hence the slack.
     "keeping": Ration(40_000, 2000.0, 8, "instances"),
     "noting": Ration(10_000, 1000.0, 8, "instances"),
@@ -56,6 +56,11 @@ RATIONS = {
 }
 OF_LINES = "failing", "deployed", "repeats", "redeploys"
 """These are spent on working out needs' statuses, and the others on folding evidence."""
+
+
+def scale_of(services: int) -> float:
+    """Returns the factor by which a fleet of this size multiplies each limit."""
+    return max(1.0, services / SERVICES_PER_LIMIT)
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -87,7 +92,7 @@ class Rations:
         """Takes `FleetView.counts`."""
         self._counts, self._totals = counts, {name: sum(its.values()) for name, its in counts.items()}
         self._limits: dict[tuple[int, str], tuple[int, float]] = {}
-        self.scale = max(1.0, self._totals.get("services", 0) / SERVICES_PER_LIMIT)
+        self.scale = scale_of(self._totals.get("services", 0))
 
     def wanted(self) -> dict[str, dict[int, int]]:
         """Since the last `settle`, by ration and partition."""
@@ -102,12 +107,16 @@ class Rations:
         debts = ((key, self._spent(*key, time)) for key in self._accounts)
         self._accounts = {key: Account(*key, spent, float(time), 0) for key, spent in debts if spent}
 
+    def share(self, partition: int, name: str) -> float:
+        """Returns the part of a ration that a partition may spend."""
+        if partition == COMMON or not self._totals.get(by := RATIONS[name].by):
+            return 1.0
+        return max(1 / PARTITIONS, self._part(partition, by), self._part(partition, name))
+
     def _limit(self, partition: int, name: str) -> tuple[int, float]:
         """Its burst, and its rate."""
         if (limit := self._limits.get((partition, name))) is None:
-            ration, share = RATIONS[name], 1.0
-            if partition != COMMON and self._totals.get(ration.by):
-                share = max(1 / PARTITIONS, self._part(partition, ration.by), self._part(partition, name))
+            ration, share = RATIONS[name], self.share(partition, name)
             burst = math.ceil(ration.burst * self.scale * min(1.0, ration.slack * share))
             limit = self._limits[partition, name] = burst, ration.per_s * self.scale * share
         return limit

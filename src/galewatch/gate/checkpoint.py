@@ -245,6 +245,7 @@ _WORKING = (
         f"memory.{name}"
         for name in ("digest", "clock", "roster", "chores_steady", "chores_time", "stop_seen_at")
     ),
+    "memory.is_backed_up",
     "commons.silent_hosts",
     "commons.silent_series",
 )
@@ -272,6 +273,8 @@ class Noted(msgspec.Struct, frozen=True):
     patch took, in the order in which it lists its tenants, its hosts, and each service and its instances."""
     refused_patches: dict[int, tuple[str, OrderAnswer]] = {}
     """By position: the key of a refused patch's receipt, and its answer."""
+    extra_turns: dict[int, int] = {}
+    """By position: those that the shards' lines were given. They bear on when verdicts are taken."""
 
 
 def watch_commons(memory: Memory, state: CommonsState) -> ChangeTracker:

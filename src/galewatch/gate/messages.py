@@ -148,6 +148,12 @@ class ShareFleetView(PartCommand, frozen=True):
     view: FleetView
 
 
+class ExtraTurns(PartCommand, frozen=True):
+    """All shards together are to look at so many more failing rollbacks. See `dealer/extra_turns.py`."""
+
+    turns: int
+
+
 class SendNews(PartCommand, frozen=True):
     """Tell the arbiter what has changed. It expects that at a `Hear`, `HearAfresh` or `Skip`."""
 
@@ -211,6 +217,8 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
     surveys: list[FleetView] = []
     sections: dict[str, bytes] = {}
     """Its answer to `GiveUp`."""
+    is_backed_up: bool = False
+    """With a survey: failing rollbacks wait for more turns than their ration has."""
 
     def __add__(self, other: "ShardReply") -> "ShardReply":
         """The result does not show how the needs were shared out."""
@@ -221,6 +229,7 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
             sorted(self.still_ailing + other.still_ailing),
             self.surveys + other.surveys,
             self.sections | other.sections,
+            self.is_backed_up or other.is_backed_up,
         )
 
 
@@ -236,6 +245,7 @@ _Routine = (
     | Requested
     | SurveyFleet
     | ShareFleetView
+    | ExtraTurns
 )
 _Edits = NewPolicy | Retell | AwaitRecoveries | ApplyRetraction | Undermined | AwaitScopes
 ShardCommand = (
@@ -562,3 +572,5 @@ class ArbiterReply(msgspec.Struct, omit_defaults=True):
     retractions: dict[int, Retraction] = {}
     vetoed: dict[Need, float | None] = {}
     """While halted: every need under a veto, and from when a healthy run ends that, if one does."""
+    open_slots: int = 0
+    """As of the last round's end."""

@@ -199,6 +199,10 @@ class Coordinator:
         self.incidents.follow_services(excuses)
         self.pages.of_incidents.end_round()
 
+    @property
+    def open_slots(self) -> int:
+        return self._counts[0]
+
     def _pass_on(self, results: Sequence[Result]) -> None:
         unsent = self._unsent
         unsent.view_changes += [result.view_changes for result in results if result.view_changes]

@@ -22,6 +22,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as commands
 from galewatch.gate import records, retractions, state_diff
 from galewatch.gate.checkpoint import Effect
+from galewatch.gate.dealer import extra_turns
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.patches import Patches, check_sites, in_runs
 from galewatch.gate.dealer.set_aside import verdict_on
@@ -334,12 +335,25 @@ class Dealer:
             self._share_seats()
         if is_new_second and control_flags.is_halted and not control_flags.fails_while_halted:
             self._shards.tell(commands.LookForRecoveries())  # A new series' healthy run moves nothing.
-        self._editor.survey_if_due(state.chores_time)
+        if (is_backed_up := self._editor.survey_if_due(state.chores_time)) is not None:
+            state.is_backed_up = is_backed_up
+        chores, may_hurry = (
+            commands.Chores(before, state.stop_seen_at),
+            state.is_backed_up and not control_flags.is_halted,
+        )
+        if may_hurry and extra_turns.are_due(state.chores_time, self.clock, self.roster):
+            self._give_extra_turns(self._ask(chores).open_slots)
+        else:
+            self._tell(chores)
         state.chores_time = float(self.clock.time)
-        self._tell(commands.Chores(before, state.stop_seen_at))
         if state.stop_seen_at:
             state.stop_seen_at, self._control_flags = 0, replace(control_flags, unseen_stop=0)
         self.world.topology.former.expire(self.clock.time)
+
+    def _give_extra_turns(self, open_slots: int) -> None:
+        if turns := extra_turns.count(open_slots, len(self.world.targets["service"])):
+            self._shards.tell(commands.ExtraTurns(turns))
+            self._lasting.note("noted.extra_turns", self.clock.position, turns)
 
     def _rule_on_waiting(self) -> None:
         waiting, self._waiting, self.has_waiting = self._waiting, [], False

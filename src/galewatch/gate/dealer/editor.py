@@ -17,7 +17,7 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.memory import Retracted
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slots import Numbering
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, World
@@ -78,21 +78,26 @@ class Editor:
         self._shards.reach(self._clock)
         return self._shards.salvage(entry)
 
-    def survey_if_due(self, last_time: float) -> None:
-        """At a round's end. `last_time` is that of the round before."""
-        if fleet.is_due(self.world.policy, last_time, self._clock.time):
-            self._survey()
+    def survey_if_due(self, last_time: float) -> bool | None:
+        """Call it at a round's end, with the time of the round before. If there is a survey, it returns
+        whether a line of failing rollbacks is backed up."""
+        return self._survey() if fleet.is_due(self.world.policy, last_time, self._clock.time) else None
 
     def end_configuring(self, order: records.Configure) -> None:
         if not order.room:  # A streamed founding has only begun.
             self.world.version += 1
             self._survey()
 
-    def _survey(self) -> None:
-        self.dealt.survey = fleet.surveyed(
-            lambda awaited: self._shards.ask(commands.SurveyFleet(awaited)).surveys
-        )
+    def _survey(self) -> bool:
+        replies: list[commands.ShardReply] = []
+
+        def ask_shards(awaited: dict[Target, bytes]) -> list[fleet.FleetView]:
+            replies.append(self._shards.ask(commands.SurveyFleet(awaited)))
+            return replies[-1].surveys
+
+        self.dealt.survey = fleet.surveyed(ask_shards)
         self._shards.tell(commands.ShareFleetView(self.dealt.survey))
+        return replies[0].is_backed_up
 
     def _advance(self, entry: Entry) -> None:
         clock = self._clock

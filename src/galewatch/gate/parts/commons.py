@@ -179,6 +179,7 @@ class CommonsPart(LockstepPart):
     def _reply(self, command: ArbiterCommand) -> None:
         controls, vetoes = self.memory.controls, self._vetoes
         reply = ArbiterReply(ControlFlags(*_read_flags(controls)), self._answers.has_obeyed, self._in_play)
+        reply.open_slots = self.coordinator.open_slots
         if isinstance(command, commands.Inquire):
             reply.retractions = dict(self.memory.retractions)
             reply.awaited = vetoes.awaited() if command.awaited else {}

@@ -49,7 +49,11 @@ class ShardEnd:
                 command.copy_to(self._roster)
                 shard.forget_voters()
             case commands.SurveyFleet(awaited):
-                return ShardReply(surveys=[shard.observations.survey(awaited)])
+                return ShardReply(
+                    surveys=[shard.observations.survey(awaited)], is_backed_up=shard.is_backed_up()
+                )
+            case commands.ExtraTurns(turns):
+                shard.take_extra_turns(turns)
             case commands.ShareFleetView(view):
                 shard.share(view)
             case commands.Requested(need):

@@ -5,6 +5,7 @@ can never leave one standing on evidence that has changed.
 """
 
 import heapq
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from galewatch.policy.world import Need
 
 
 class Place(NamedTuple):
-    """In a line. Needs that came at one position go by name."""
+    """A need's place in a line. Needs that came at one position go by name."""
 
     position: int
     need: Need
@@ -23,7 +24,7 @@ class Place(NamedTuple):
 
 
 class RollbackQueues:
-    """Each partition has two, and each of those has a ration."""
+    """Each partition has two lines, each with a ration. The dealer may give the failing one extra turns."""
 
     def __init__(self, saved: Iterable[Place] = ()) -> None:
         self.places: dict[Need, Place] = {}
@@ -52,15 +53,35 @@ class RollbackQueues:
         heapq.heappush(self._heaps.setdefault(line, []), new)
 
     def take(self, rations: Rations, time: float) -> list[Need]:
-        """Those whose turn has come."""
+        """Returns the needs whose turn has come."""
         taken: list[Need] = []
         for line, length in list(self._lengths.items()):
             if granted := rations.take(line[0], "failing" if line[1] else "deployed", length, time):
-                heap, end = self._heaps[line], len(taken) + granted
-                while len(taken) < end:
-                    if self.places.get((place := heapq.heappop(heap)).need) == place:
-                        taken.append(self.places.pop(place.need).need)
-                self._shorten(line, granted)
+                taken += self._take_first(line, granted)
+        return taken
+
+    def is_backed_up(self, rations: Rations, time: float) -> bool:
+        """Tells whether more failing services wait in some partition than its ration allows for."""
+        return any(
+            is_failing and length > rations.left(partition, "failing", time)
+            for (partition, is_failing), length in self._lengths.items()
+        )
+
+    def take_extra(self, rations: Rations, turns: int) -> list[Need]:
+        """Returns the failing needs that get these partitions' shares of the whole fleet's extra turns."""
+        taken: list[Need] = []
+        for (partition, is_failing), length in list(self._lengths.items()):
+            if is_failing:
+                own_turns = math.ceil(turns * rations.share(partition, "failing"))
+                taken += self._take_first((partition, is_failing), min(length, own_turns))
+        return taken
+
+    def _take_first(self, line: tuple[int, bool], count: int) -> list[Need]:
+        heap, taken = self._heaps[line], list[Need]()
+        while len(taken) < count:
+            if self.places.get((place := heapq.heappop(heap)).need) == place:
+                taken.append(self.places.pop(place.need).need)
+        self._shorten(line, count)
         return taken
 
     def _shorten(self, line: tuple[int, bool], by: int) -> None:

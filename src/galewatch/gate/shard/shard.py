@@ -250,7 +250,8 @@ class Shard:
                 and needs.may_wait(need)
                 and backlog.follows_a_deploy(need, observations)
             ):
-                self._lines.add(Place(position, need, is_failing=bool(tables)))
+                if need not in needs.due:
+                    self._lines.add(Place(position, need, is_failing=bool(tables)))
             elif action.reverts_deploy_within_s and observations.deploys.is_noting_a_repeat:
                 needs.repeated(need)
             elif tables and (state != awaited or (state == "firing" and len(tables) > 1)):
@@ -288,6 +289,16 @@ class Shard:
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
         self._needs.due.update(filter(self.owns, needs))
+
+    def is_backed_up(self) -> bool:
+        """Tells whether failing rollbacks wait for more turns than their ration has."""
+        return self._lines.is_backed_up(self.observations.rations, self._clock.time)
+
+    def take_extra_turns(self, turns: int) -> None:
+        """Their verdicts are hurried now, or each need would be read and told before its verdict and after."""
+        self.examine(needs := self._lines.take_extra(self.observations.rations, turns))
+        for need in filter(self.observations.world.knows, needs):
+            backlog.hurry_if_failing(need, self.observations)
 
     def requested(self, need: Need) -> None:
         """A person has asked for its action."""

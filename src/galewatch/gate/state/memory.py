@@ -91,6 +91,8 @@ class Memory(msgspec.Struct):
     """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
     follows_unlabelled: bool = False
     """The last upgrade was from 0.6.0 or earlier, whose frames tell no series apart by labels or scopes."""
+    is_backed_up: bool = False
+    """At the last survey, failing rollbacks waited for more turns than their ration had."""
 
 
 class DealerState(msgspec.Struct):
@@ -105,6 +107,7 @@ class DealerState(msgspec.Struct):
     chores_time: float = 0.0
     stop_seen_at: int = 0
     follows_unlabelled: bool = False
+    is_backed_up: bool = False
 
     @classmethod
     def taken_from(cls, memory: Memory) -> "DealerState":
