@@ -64,9 +64,10 @@ def test_the_needs_behind_a_full_budget_are_soon_told_so():
     assert len(fleet.open) <= BURST
 
     assert refolded(fleet.entries, lambda: 31) == fleet.gate.checkpoint()
-    divided = Gate(shards=3, deciders=2, shuffle=random.Random(1))
-    divided.apply(fleet.entries)
-    assert divided.checkpoint() == fleet.gate.checkpoint()
+    for shards in 2, 3, 5:
+        divided = Gate(shards=shards, deciders=2, shuffle=random.Random(shards))
+        divided.apply(fleet.entries)
+        assert divided.checkpoint() == fleet.gate.checkpoint()
 
 
 @pytest.mark.parametrize("seed", range(4))
