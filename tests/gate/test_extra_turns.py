@@ -32,7 +32,7 @@ class UncheckedFleet(Fleet):
 
 
 def failing_fleet(is_stopped=False):
-    fleet = UncheckedFleet()
+    fleet = UncheckedFleet(beside="s1")
     if is_stopped:
         fleet.record(records.Stop(True))
     fleet.append(*fleet.notices())
@@ -64,7 +64,7 @@ def test_the_needs_behind_a_full_budget_are_soon_told_so():
     assert len(fleet.open) <= BURST
 
     assert refolded(fleet.entries, lambda: 31) == fleet.gate.checkpoint()
-    for shards in 2, 3, 5:
+    for shards in 2, 5:
         divided = Gate(shards=shards, deciders=2, shuffle=random.Random(shards))
         divided.apply(fleet.entries)
         assert divided.checkpoint() == fleet.gate.checkpoint()

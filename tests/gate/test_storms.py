@@ -34,10 +34,10 @@ def small_allowances(monkeypatch):
 class Fleet(Followed):
     """All its services are in one partition, which must get the whole of each ration."""
 
-    def __init__(self):
+    def __init__(self, beside="s0"):
         super().__init__()
         inventory = small_inventory(SERVICES)
-        for service, name in zip(inventory["services"], neighbours("s0", SERVICES), strict=True):
+        for service, name in zip(inventory["services"], neighbours(beside, SERVICES), strict=True):
             service["id"] = name
         self.configure(inventory=inventory)
         self.services = sorted(self.gate.world.topology)
