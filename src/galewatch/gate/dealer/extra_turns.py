@@ -1,6 +1,6 @@
 """Lets failing rollbacks out of the shards' lines faster than their ration, while the cluster has room.
 
-The ration (`evidence/rations.py`) is what the replicas can surely vote on. But a need that a rule blocks takes
+The ration (`evidence/rations.py`) is what the replicas can surely vote on. But a need that is blocked takes
 no votes, and the replicas may be quicker. So while a line is backed up, the dealer asks the arbiter how many
 slots are open, and gives the lines as many more turns as would fill a window.
 

@@ -295,7 +295,7 @@ class Shard:
         return self._lines.is_backed_up(self.observations.rations, self._clock.time)
 
     def take_extra_turns(self, turns: int) -> None:
-        """Their verdicts are hurried now, or each need would be read and told before its verdict and after."""
+        """It hurries the verdicts now, or each need would be read both before its verdict and after."""
         self.examine(needs := self._lines.take_extra(self.observations.rations, turns))
         for need in filter(self.observations.world.knows, needs):
             backlog.hurry_if_failing(need, self.observations)
