@@ -4,7 +4,7 @@ The ration (`evidence/rations.py`) is what the replicas can surely vote on. But 
 no votes, and the replicas may be quicker. So while a line is backed up, the dealer asks the arbiter how many
 slots are open, and gives the lines as many more turns as would fill a window.
 
-Invariant: the turns follow from the log alone. Whether the cluster keeps up is read from the workers' reports,
+Invariant: the turns follow from the log alone. Any lag is read from the workers' reports,
 whose prefixes grow old when either they or their gates fall behind.
 """
 
