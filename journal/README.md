@@ -47,6 +47,16 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [Slow loading must not move groups](slow-loading.md) | Loading counts as neither silence nor being stuck | A start that settles | A worker that hangs in loading keeps its groups for up to ten minutes |
 | [A worker's share of a large fleet](a-workers-share-of-a-large-fleet.md) | Linked lists, and bulletins of changes | At a hundred times, about 130 ms/s a worker, and no long pause | 100 MB a worker |
 | [Climbing to a hundred times](climbing-to-a-hundred-times.md) | Run each step on separate machines, and remove what gives out | The table of where the time goes at that size | |
+| [One admission controller](one-admission-controller.md) | One core classifies and admits each batch and patch, by a window of unfolded work | Stale for 10 s, not 26, in the model; gateways no longer all poll gates | 240 more lines; no better than before on a starved host |
+| [Patches' answers, as runs](answers-as-runs.md) | Gates answer with runs of accepted positions | No work in a gate's answer for each patch | No gain at the brief's size, and not timed at ten times |
+| [What a gateway spends](cheap-gateways.md) | Keep a series' meaning when its labels are due; keep labels' hashes; nap | 84 to 5 µs; 10.9 to 3.9 µs; 8 to 15% | 40 MB; up to 20 ms a hop in a large cluster |
+| [Calm rows](calm-rows.md) | A healthy row is kept in a lossless form of 128 bytes, and its past packed beside it | Rows take 34 to 44% of the memory | The fold is a tenth dearer once rows have had noise; a backlog takes 1.4 times the old memory |
+| [Calm moves, and the steps that grew with the fleet](calm-moves.md) | A calm move is a record beside its ledger; silence goes by changes; a seal hashes only names with evidence | Patches 0.53 to 0.59; a large shard's healthy series 60 to 33 ms a second | A second stored form. The halving of CPU is missed |
+| [Shards and workers pick their own rows](picking-rows.md) | A stateless cache on each machine shares opened frames; the dealer and the feeder send bits and the few named rows; gateways list those rows; overtaken rows are resolved in columns | The dealer's and the feeder's cost of an event falls from 73 ns to 10, and from 175 to 16 when names lag; the dealer keeps no rows for a successor | One more process on each machine; each consumer tests a bit for every event, 5 to 7 ns; a gateway pays 8 ns more |
+| [Packed names](packed-names.md) | Texts in arenas that only grow, with an index in C | 0.6 GB in the dealer at 100 times; kernels can look names up | Reading one name costs 0.35 µs; 3% of a replay at the brief's size, by itself |
+| [Moves without decoding](moves-without-decoding.md) | One kernel call for each move, on the patch's bytes; marks list accepted patches in place of receipts | 58 to 30 µs a patch in the dealer | 230 lines of C; the goal of 10 µs is missed |
+| [Snapshots by an undo log](snapshots-by-undo-log.md) | The reader copies columns while the writer keeps old values | A seal's pause from 0.33 s to under 0.05 | Each writer of a slot must call `keep` |
+| [Incidents, teams, sign-on and waiting, tested together](features-tested-together.md) | Mend where the features meet; `resume` lifts all that its sender saw | Nine faults mended, four of which let a scoped order reach too far | A failing service's status names its hosts; `resume` can lift a stop that its sender did not read |
 
 ## The log
 
