@@ -1,11 +1,12 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
 `python -m tests.check.rehearsed FIRST LAST [OPTION...]` tries a range of seeds, with options of `rehearse`.
-The option `mixed` draws a few others for each seed. Each log is also played through a gate of several shards
-and deciders, which must decide the same.
+The option `mixed` draws a few others for each seed, from those before the `*`. Each log is also played
+through a gate of several shards and deciders, which must decide the same.
 """
 
 import inspect
+import math
 import sys
 from collections import defaultdict
 from functools import partial
@@ -25,13 +26,16 @@ from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.gate.state.incident_views import IncidentsWanted
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.sites.stand_ins import adding_stand_ins
 from galewatch.policy.world import World
 from galewatch_lab.check import api, record
-from galewatch_lab.check.fleet import Fleet
+from galewatch_lab.check.fleet import Fleet, is_stand_in
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import REFERENCE, Threshold
+from galewatch_lab.check.reading.controls import as_sent
 from galewatch_lab.fleet.random_events import Arrival, random_events, with_holes
 from galewatch_lab.fleet.random_policy import (
     LEVELS,
@@ -44,7 +48,9 @@ from galewatch_lab.fleet.random_policy import (
     with_second_groups,
 )
 from galewatch_lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
+from tests.check import incidents as incident_orders
 from tests.check import runbooks
+from tests.check import teams as team_orders
 
 START = 1_799_100_000.0
 encode = msgspec.json.encode
@@ -54,6 +60,8 @@ class Recorded(Rehearsal):
     lifts_bare = False
     prefixes = ()
     """Those of the named sites."""
+    incidents = None
+    """If they are read after each round: the last read of each."""
     undated_share = 0.0
     """Of the deploy notices. Those come as OTLP log records with no time do."""
 
@@ -67,6 +75,23 @@ class Recorded(Rehearsal):
     def _append(self, *fields):
         super()._append(*fields)
         self.entries.append(self._unapplied[-1])
+
+    def _apply(self):
+        super()._apply()
+        if self.incidents is not None:
+            self._read_incidents()
+
+    def _read_incidents(self):
+        """Writes down each read that shows a change, and the one before it."""
+        view = self._gate.view
+        now = view.memory.controls, view.clock.position
+        for listed in view.incidents.show(IncidentsWanted(0), *now):
+            [shown] = view.incidents.show(IncidentsWanted(0, id=listed.id, with_members=True), *now)
+            new = msgspec.json.decode(encode(shown), type=api.Incident)
+            before = self.incidents.get(new.id)
+            read = self.incidents[new.id] = record.IncidentRead("n1", self.time, self.time, 200, new)
+            if before is None or replace(before.view, prefix=new.prefix) != new:
+                self.seen += filter(None, [before, read])
 
     def is_the_same_when_divided(self, random):
         """Says whether a gate of several shards and deciders, with shuffled messages, agrees."""
@@ -108,7 +133,8 @@ class Recorded(Rehearsal):
     def _acknowledge(self, first, events):
         for position, event in enumerate(events, first):
             self._show(position, type="event", event=event)
-        digest = api.digest(api.event_hashes(events))
+        sent = [replace(event, tenant=None) if is_stand_in(event.tenant or "") else event for event in events]
+        digest = api.digest(api.event_hashes(sent))
         answer = record.Answer("n1", self.time, self.time, 200, first, len(events))
         self.seen.append(record.Batch("p", first, self.time, len(events), digest, [answer]))
 
@@ -141,7 +167,16 @@ class Recorded(Rehearsal):
         elif self.order(replace(order, prefix=self.position, saw="nothing")).error:
             self._after(10, lambda: self.order(replace(order, prefix=self.position)))
 
-    def request(self, kind, target):
+    def give(self, order):
+        """Gives an order as `order` does, and writes down its answer if it has a scope."""
+        order = replace(order, reason=f"order at {self.position + 1}")
+        answer = self.order(order)
+        if order.scope is not None:
+            status = {None: 200, "forbidden": 403}.get(answer.error, 409)
+            sent = as_sent(msgspec.json.decode(encode(order), type=api.Order))
+            self.seen.append(record.OrderSent("n1", self.time, self.time, status, sent))
+
+    def request(self, kind, target, author="ada", scope=None):
         params = {name: param.value for name, param in self.policy.actions[kind].params.items()}
         if labels := self.policy.item_names(kind):
             acts = [
@@ -157,18 +192,33 @@ class Recorded(Rehearsal):
             "params": params,
             "prefix": self.position,
         }
-        if number := self.order(records.Request(**asked, author="ada")).decision:
+        if number := self.order(records.Request(**asked, author=author, scope=scope)).decision:
             decision = msgspec.json.decode(encode(self.decisions[number - 1]), type=api.Decision)
             self.seen.append(
                 record.OperatorRequest("n1", self.time, self.time, 200, **asked, decision=decision)
             )
 
-    def retract(self, signal, subject, first, last):
+    def retract(self, signal, subject, first, last, **signature):
         """With the log time at `last`, which a gateway fills in."""
         last_time = msgspec.json.decode(self.lines[last])["time"]
-        self.order(records.Retract(signal, subject, Retraction([], first, last, last_time)))
+        self.order(records.Retract(signal, subject, Retraction([], first, last, last_time), **signature))
+
+    def add_east(self, whole):
+        """Names the site east, and lists what the whole inventory has there."""
+        self.prefixes = ("east/",)
+        self.order(records.Setting("site.east", "{}"))
+        self.change(api.Patch.between(self.fleet.inventory(), whole))
+
+    def add_stand_ins(self):
+        """As a gateway does, soon after a policy first has a signal of sites."""
+        patch = adding_stand_ins({"", *(prefix[:-1] for prefix in self.prefixes)})
+        position = self.position + 1
+        self.order(records.Change(records.pack_patch(patch), author="agent")).raise_if_refused()
+        self._show(position, type="change", patch=patch, author="agent")
+        self._follow(api.Patch())
 
     def edit(self, policy=None, inventory=None):
+        inventory = runbooks.within_sites(inventory) if inventory and self.prefixes else inventory
         version, patch = (
             self._gate.world.version,
             inventory and api.Patch.between(self.fleet.inventory(), inventory),
@@ -181,6 +231,7 @@ class Recorded(Rehearsal):
         self._follow(patch or api.Patch())
 
     def change(self, patch):
+        patch = runbooks.within_sites(patch) if self.prefixes else patch
         change = records.Change(records.pack_patch(patch), "churn", self.changes + 1)
         position, refused = self.position + 1, self.order(change).error
         self._show(position, type="change", patch=patch, producer=change.producer, seq=change.seq)
@@ -337,14 +388,14 @@ def labelled(random, policy, inventory, span):
     ]
 
 
-def retract(cluster, random, events):
+def retract(cluster, random, events, **signature):
     """Some of what was lately said of one of these events' subjects."""
     event = random.choice(events)
     subject = {of: getattr(event, of) for of in ("service", "host", "tenant") if getattr(event, of)}
     last = cluster.position - random.choice([0, 0, random.randrange(min(500, cluster.position))])
     first = max(1, last - random.choice([30, 300, 3000]))
     if not event.text:
-        cluster.retract(event.signal, subject, first, last)
+        cluster.retract(event.signal, subject, first, last, **signature)
 
 
 def blink(cluster, random):
@@ -410,6 +461,12 @@ def rehearse(
     undated=False,
     backlogs=False,
     second_groups=False,
+    *,
+    teams=False,
+    sites=False,
+    waits=False,
+    retries=False,
+    incidents=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -422,10 +479,12 @@ def rehearse(
     With `caps`, the implied budgets are not lifted. With `racks`, racks are larger, and each has a brake.
     With `people`, several stop, resume and hold, and their orders come late. With `shadows`, a kind is in
     shadow from the start. With `undated`, some deploy notices come with no time.
-    With `second_groups`, kinds for services have them too.
+    With `second_groups`, kinds for services have them too. With `teams`, people give scoped orders.
+    With `sites`, a second site has the same names, and no service lists its instances.
+    With `retries`, people retry steps. With `incidents`, large racks fail, and orders name their incidents.
     The other options each add what `runbooks.py` has under that name.
     """
-    random = Random(seed)
+    random, instances = Random(seed), instances and not sites
     policy, inventory = random_policy(random), random_inventory(random)
     if (instances or holes or undated) and seed % 7 < 4:
         policy = with_short_windows(random)
@@ -433,7 +492,9 @@ def rehearse(
         policy = with_rival_causes(random, policy)
     if blinks:
         inventory = replace(inventory, hosts=inventory.hosts + [api.Host(f"idle{n}", "r0") for n in range(4)])
-    if racks:
+    if incidents:
+        inventory = incident_orders.with_distinct_ids(inventory)
+    if racks or incidents:
         inventory = runbooks.with_large_racks(random, inventory)
     for is_wanted, add in (
         (meters, runbooks.with_meters),
@@ -450,13 +511,17 @@ def rehearse(
         (second_groups, with_second_groups),
         (silences, runbooks.with_silences),
         (windows, partial(runbooks.with_windows, start=START)),
+        (waits, runbooks.with_waits),
     ):
         policy = add(random, policy) if is_wanted else policy
     declared = (lambda policy: policy) if caps else runbooks.without_caps
     policy = declared(policy)
-    if selects or windows or brakes or holds or racks or pools:
+    if selects or windows or brakes or holds or racks or pools or teams:
         inventory = runbooks.with_roles(random, inventory)
+    inventory = runbooks.with_a_twin_site(inventory) if sites else inventory
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
+    if incidents:
+        arrivals = incident_orders.with_failing_racks(random, policy, inventory, arrivals)
     if holes:
         arrivals = with_holes(random, arrivals)
     if labels:
@@ -477,27 +542,41 @@ def rehearse(
         arrivals = list(runbooks.as_sent(random, policy, arrivals))
     inventory = with_instances(random, inventory) if instances else inventory
     inventory = with_redundant_services(random, inventory) if redundant else inventory
-    cluster = Recorded(policy, inventory, random)
+    parts = ([item for item in items if "/" not in item.id] for items in msgspec.structs.astuple(inventory))
+    cluster = Recorded(policy, api.Inventory(*parts), random)
+    if sites:
+        cluster.add_east(inventory)
+    adds_stand_ins_at = START + 5 * (seed % 2) if waits else math.inf
     cluster.lifts_bare, cluster.undated_share = bare, 0.25 * undated
+    cluster.incidents = {} if incidents else None
     if shadows:
         cluster.order(records.SetMode(random.choice(list(policy.actions)), "shadow"))
     rollouts, vetoes, absence = Rollouts(cluster, drawn_for, random), [], None
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
+        if cluster.time >= adds_stand_ins_at:
+            cluster.add_stand_ins()
+            adds_stand_ins_at = math.inf
         events = [arrival.event for arrival in batch]
         if events := list(rollouts.events(events)) if instances else events:
             cluster.send(events)
         if labels and events and random.random() < 0.05:
-            retract(cluster, random, events)
+            retract(cluster, random, events, **(team_orders.signed(random) if teams else {}))
         if instances:
             rollouts.step()
         if rivals and random.random() < 0.05:
             overrule(cluster, random, vetoes)
         if people and random.random() < 0.03:
             restrain_together(cluster, random)
+        if teams and random.random() < 0.12:
+            team_orders.give_an_order(cluster, random)
+        if retries and random.random() < 0.2:
+            incident_orders.retry_a_step(cluster, random, teams)
+        if incidents and random.random() < 0.2:
+            incident_orders.order_for_an_incident(cluster, random, teams)
         if holds and random.random() < 0.05:
             hold_for_a_while(cluster, random)
-        if (selects and random.random() < 0.02) or ((holds or pools) and random.random() < 0.1):
+        if (selects and random.random() < 0.02) or ((holds or pools or teams) and random.random() < 0.1):
             cluster.change(runbooks.relabelling(random, cluster.fleet.inventory()))
         if absence and absence[0] < cluster.time:
             cluster.change(api.Patch(hosts=[absence[1]]))
@@ -520,9 +599,16 @@ def rehearse(
 def options_for(seed, named):
     if "mixed" not in named:
         return named
-    _, _, *options = inspect.signature(rehearse).parameters
+    parameters = inspect.signature(rehearse).parameters.values()
+    _, _, *options = (each.name for each in parameters if each.kind is not each.KEYWORD_ONLY)
     drawn = {*named, *Random(seed).sample(options, 3)} - {"mixed"}
-    return sorted(drawn - {"silences"} if drawn & {"readers", "meters"} else drawn)  # Those rename signals.
+    if drawn & {"readers", "meters"}:  # Those rename signals.
+        drawn -= {"silences"}
+    if drawn & {"labels", "rivals", "selects"}:  # No rate is retracted, or compared with a negative number.
+        drawn -= {"meters"}
+    if drawn & {"instances", "holes", "undated"} and seed % 7 < 4:  # The reference policy has other names.
+        drawn -= {"silences", "racks"}
+    return sorted(drawn)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from galewatch_lab.check import api
 from galewatch_lab.check.caps import with_caps
 from galewatch_lab.check.policy import (
     DAYS,
+    SITE_LABEL,
     Brake,
     Budget,
     ByLabel,
@@ -20,7 +21,9 @@ from galewatch_lab.check.policy import (
     Param,
     Premise,
     Rate,
+    Signal,
     Threshold,
+    WaitFor,
     Window,
 )
 from galewatch_lab.fleet import random_policy
@@ -53,7 +56,12 @@ def edited(random, policy):
     others = {name: one for name, one in policy.conditions.items() if name not in kept}
     brakes = {name: rule for name, rule in policy.rules.items() if isinstance(rule, Brake)}
     new = random_policy.edited(random, replace(policy, conditions=others))
-    return replace(new, conditions=new.conditions | kept, rules=new.rules | brakes)
+    waits = {
+        random.choice([name, name, name, f"{name}_"]): replace(rule, actions=_waiting_kinds(random, policy))
+        for name, rule in policy.waits.items()
+    }
+    rules = {name: rule for name, rule in new.rules.items() if name not in policy.waits}
+    return replace(new, conditions=new.conditions | kept, rules=rules | brakes | waits)
 
 
 def without_caps(policy):
@@ -170,6 +178,65 @@ def with_brakes(random, policy):
         random.choice([0, 10, 30]),
     )
     return replace(policy, rules=policy.rules | {"storm": brake})
+
+
+def with_waits(random, policy):
+    """Some kinds wait for one or two conditions of their site. Add it after whatever draws conditions."""
+    conditions = {
+        name: Condition(
+            name,
+            Threshold(above=6),
+            Threshold(below=3, for_s=random.choice([None, None, 8])),
+            random.choice([1, 2, 3, 6]),
+        )
+        for name in ("store", "network")
+    }
+    conditions["either"] = Condition(any=("store", "network"))
+    rule = WaitFor(
+        _waiting_kinds(random, policy), random.choice(["store", "store", "either"]), random.choice([5, 20])
+    )
+    return replace(
+        policy,
+        signals=policy.signals | dict.fromkeys(["store", "network"], Signal("site")),
+        conditions=policy.conditions | conditions,
+        rules=policy.rules | {"site_ok": rule},
+    )
+
+
+def _waiting_kinds(random, policy):
+    target = random.choice(["host", *(kind.target for kind in policy.actions.values())])
+    kinds = [name for name, kind in policy.actions.items() if kind.aimed_at == target and not kind.undoes]
+    kinds = kinds or [name for name in policy.kinds_on("host") if not policy.actions[name].undoes]
+    return tuple(random.sample(kinds, random.randint(1, len(kinds))))
+
+
+def with_a_twin_site(inventory):
+    """Adds the site east, which has the same names as the site with no name."""
+
+    def moved(item):
+        links = (
+            {"hosts": [f"east/{host}" for host in item.hosts], "tenant": f"east/{item.tenant}"}
+            if hasattr(item, "hosts")
+            else {}
+        )
+        return replace(item, id=f"east/{item.id}", **links)
+
+    parts = inventory.hosts, inventory.tenants, inventory.services
+    return within_sites(api.Inventory(*(items + [moved(item) for item in items] for items in parts)))
+
+
+def within_sites(listing):
+    """Gives the subjects at east that site's labels, and its prefix in their racks, groups and pools."""
+
+    def labelled(item):
+        if not item.id.startswith("east/"):
+            return item
+        names = {field: name for field in ("rack", "group", "pool") if (name := getattr(item, field, None))}
+        prefixed = {field: f"east/{name.removeprefix('east/')}" for field, name in names.items()}
+        return replace(item, labels=item.labels | {"site": "east", SITE_LABEL: "east"}, **prefixed)
+
+    parts = "hosts", "tenants", "services"
+    return replace(listing, **{part: [*map(labelled, getattr(listing, part))] for part in parts})
 
 
 def with_large_racks(random, inventory):

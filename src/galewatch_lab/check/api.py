@@ -8,6 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
+from galewatch_lab.check.policy import Target
+
 Hashes = NDArray[np.uint32]
 
 
@@ -76,7 +78,7 @@ class Removed(msgspec.Struct, frozen=True, omit_defaults=True):
     tenants: list[str] = []
     services: list[str] = []
 
-    def of(self, type_: Literal["host", "tenant", "service"]) -> list[str]:
+    def of(self, type_: str) -> list[str]:
         return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[type_]
 
 
@@ -192,6 +194,8 @@ class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 Mode = Literal["live", "approve", "shadow"]
+Scope = tuple[tuple[str, ...], ...]
+"""The targets that match all the matchers of any of these selectors."""
 
 
 class _Order(msgspec.Struct, frozen=True, kw_only=True):
@@ -201,7 +205,9 @@ class _Order(msgspec.Struct, frozen=True, kw_only=True):
     key: str = ""
     """In the log, an order under a key that was used before changes nothing."""
     author: str = ""
-    """Only in the log."""
+    """Only in the log, as is the next."""
+    scope: Scope | None = None
+    """The targets for which its author may give it. None stands for the whole fleet."""
 
 
 class _Switch(_Order, frozen=True, kw_only=True):
@@ -229,6 +235,8 @@ class Hold(_Switch, frozen=True, tag="hold"):
     expires_s: float | None = None
     placed_by: str | None = None
     """Whose hold a release is for."""
+    incident: int | None = None
+    """In place of a target or `select`."""
 
 
 class SetMode(_Switch, frozen=True, tag="mode"):
@@ -247,6 +255,27 @@ class Resolve(_Order, frozen=True, tag="resolve"):
     state: Literal["done", "failed"]
 
 
+class Retry(_Order, frozen=True, tag="retry"):
+    kind: str
+    target: str
+    prefix: int
+
+
+class IncidentOrder(_Order, frozen=True, tag="incident_order"):
+    incident: int
+    verb: Literal["approve", "cancel", "retry"]
+    kind: str
+    prefix: int
+    at_most: int | None = None
+
+
+class Request(_Order, frozen=True, tag="request"):
+    """A person's own action. Its decision is in the answer that `OperatorRequest` records."""
+
+    kind: str
+    target: str
+
+
 class Refused(msgspec.Struct, frozen=True, tag="refused"):
     """An order that a gateway turned down. It only uses up its key."""
 
@@ -258,9 +287,9 @@ class Span(msgspec.Struct, frozen=True):
     last: int
 
 
-class Retract(msgspec.Struct, frozen=True, tag="retract"):
+class Retract(_Order, frozen=True, tag="retract"):
     signal: str
-    subject: dict[Literal["host", "tenant", "service"], str]
+    subject: dict[Target, str]
     retraction: Span
 
 
@@ -291,6 +320,8 @@ class Configure(msgspec.Struct, frozen=True, tag="configure"):
     founders: list[Machine] = []
     """In the first one. So are the next."""
     settings: dict[str, str] = {}
+    scope: Scope | None = None
+    """With one, it must be refused. So must a change and a setting."""
 
 
 class Change(msgspec.Struct, frozen=True, tag="change"):
@@ -299,6 +330,7 @@ class Change(msgspec.Struct, frozen=True, tag="change"):
     seq: int = 0
     session: str = ""
     """Of discovery's. It is void unless that session still follows the inventory's source."""
+    scope: Scope | None = None
 
 
 class Follow(msgspec.Struct, frozen=True, tag="follow"):
@@ -320,6 +352,7 @@ class Setting(msgspec.Struct, frozen=True, tag="setting"):
     name: str
     value: str | None = None
     key: str = ""
+    scope: Scope | None = None
 
 
 class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
@@ -375,8 +408,23 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 Order = Stop | Hold | SetMode | Approve | Resolve
 SourceNote = Setting | Follow | SourceRead | SourcesRead
 _Edit = Configure | Change | SourceNote
-Note = Order | Retract | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused
+Given = Order | Retract | Request | Retry | IncidentOrder
+"""All that a token with a scope may give."""
+Note = Given | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused
 """The entries, other than events, that the checker reads."""
+
+
+class IncidentScope(msgspec.Struct, frozen=True):
+    rack: str
+
+
+class Incident(msgspec.Struct, frozen=True):
+    id: int
+    state: Literal["open", "closed"]
+    scope: IncidentScope
+    prefix: int
+    members: list[str]
+    """The ids of the hosts and services that have ever joined it."""
 
 
 class KindMode(msgspec.Struct, frozen=True):

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest
 from galewatch.errors import InvalidInput
 from galewatch_lab.check.api import Event, Host, Instance, Inventory, Patch, Retract, Service, Tenant
 from galewatch_lab.check.matchers import matches
-from galewatch_lab.check.policy import Condition, Owner, Policy, Target
+from galewatch_lab.check.policy import SITE_LABEL, Condition, Owner, Policy, Target
 
 
 class InstanceName(NamedTuple):
@@ -48,6 +48,19 @@ class Subject(NamedTuple):
     id: str
 
 
+def stand_in_of(site: str) -> str:
+    """Returns the tenant that the log names in the events of a site's signals."""
+    return f"{site}/(site)" if site else "(site)"
+
+
+def is_stand_in(tenant: str) -> bool:
+    return tenant.rpartition("/")[2] == "(site)"
+
+
+def labels_of_site(site: str) -> dict[str, str]:
+    return {"id": stand_in_of(site)} | ({"site": site, SITE_LABEL: site} if site else {})
+
+
 class Touched(NamedTuple):
     """What a patch did."""
 
@@ -79,6 +92,7 @@ class Fleet:
             "host": self.hosts,
             "tenant": self.tenants,
             "service": self.services,
+            "site": {},
         }
         self.apply(Patch(inventory.hosts, inventory.tenants))
         for service in inventory.services:  # That is several times quicker than a patch of them all.
@@ -188,6 +202,8 @@ class Fleet:
     def named_by(self, event: Event, of: Owner) -> Name | None:
         if of == "instance":
             return self.instance_named(event)
+        if of == "site":
+            return event.tenant
         name: str | None = getattr(event, of)
         return name if name in self.ids[of] else None
 
@@ -227,7 +243,10 @@ def as_patch(inventory: Inventory) -> Patch:
 
 
 def names_in(patch: Patch, of: Owner) -> Iterable[Name]:
-    """Those that it gives."""
+    """Lists those that it gives. Sites go by their stand-ins, and may be listed several times."""
+    if of == "site":
+        sites = {item.labels.get(SITE_LABEL, "") for items in _items(patch).values() for item in items}
+        return map(stand_in_of, sorted({"", *sites}))
     if of == "instance":
         added = (
             InstanceName(one.service, its.host, its.id) for one in patch.updates for its in one.instances
@@ -349,6 +368,9 @@ class Series:
             return block.signal, [Subject("service", name[0]), Subject("host", name[1])]
         return block.signal, [Subject(block.of, str(name))]
 
+    def has(self, of: Owner, name: Name) -> bool:
+        return name in self._places[of]
+
     def number(self, signal: str, of: Owner, name: Name) -> int:
         return self.blocks[signal, of].numbers.start + self._places[of][name]
 
@@ -380,7 +402,8 @@ class Series:
         numbers = []
         for block in (block for block in self.blocks.values() if block.signal == order.signal):
             if block.of != "instance":
-                names: Iterable[Name] = [order.subject.get(block.of, "")] * (len(order.subject) == 1)
+                named = order.subject.get("tenant" if block.of == "site" else block.of, "")
+                names: Iterable[Name] = [named] * (len(order.subject) == 1)
             else:
                 service, host = order.subject.get("service"), order.subject.get("host")
                 instances = self._of_service.get(service, []) if service else self._names["instance"]
@@ -411,5 +434,6 @@ class Series:
     def within(self, epoch: Epoch) -> NDArray[np.bool_]:
         listed = np.zeros(self.count, np.bool_)
         whole = as_patch(epoch.fleet.inventory())
-        listed[self.named({of: list(names_in(whole, of)) for of in self._names}, epoch.policy)] = True
+        names = {of: self._names[of] if of == "site" else list(names_in(whole, of)) for of in self._names}
+        listed[self.named(names, epoch.policy)] = True
         return listed

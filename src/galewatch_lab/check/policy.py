@@ -17,8 +17,9 @@ from msgspec.structs import asdict, replace
 
 from galewatch_lab.check.matchers import matches
 
-Target = Literal["host", "tenant", "service"]
-Owner = Literal["host", "tenant", "service", "instance"]
+Target = Literal["host", "tenant", "service", "site"]
+"""No action is aimed at a site, and the inventory lists none. Only `wait_for` reads a site's signals."""
+Owner = Literal["host", "tenant", "service", "site", "instance"]
 Params = dict[str, str | float]
 Item = tuple[tuple[str, str], ...]
 """The parameters that tell a kind's needs on one target apart, sorted by name. Most kinds have none."""
@@ -305,7 +306,13 @@ class Brake(_Declared, frozen=True, tag="brake"):
     per: Per = "site"
 
 
-Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window
+class WaitFor(_Declared, frozen=True, tag="wait_for"):
+    actions: tuple[str, ...]
+    condition: str
+    pages_after_s: float = 3600
+
+
+Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | WaitFor | Window
 
 
 def covers(rule: Brake | HoldDown | Rate | Window, *kinds: str) -> bool:
@@ -348,11 +355,16 @@ class Policy(_Declared, frozen=True):
                 yield from self.conditions[member].alternatives()
 
     def premises(self) -> list[Premise]:
-        """Of all kinds. A brake is like a premise that its condition is clear."""
+        """Of all kinds. A brake or a wait is like a premise that its condition is clear."""
         return [premise for kind in self.actions.values() for premise in kind.when] + self.braking()
 
     def braking(self) -> list[Premise]:
-        return [Premise(rule.condition, "clear") for rule in self.rules.values() if isinstance(rule, Brake)]
+        rules = (rule for rule in self.rules.values() if isinstance(rule, Brake | WaitFor))
+        return [Premise(rule.condition, "clear") for rule in rules]
+
+    @property
+    def waits(self) -> dict[str, WaitFor]:
+        return {name: rule for name, rule in self.rules.items() if isinstance(rule, WaitFor)}
 
     def item_names(self, kind: str) -> set[str]:
         """An undo has those of its action."""

@@ -33,6 +33,7 @@ from galewatch_lab.check.api import (
     ActionState,
     ControlsView,
     Decision,
+    Incident,
     Inventory,
     Order,
     Patch,
@@ -141,6 +142,12 @@ class OrderSent(Call, frozen=True, tag="order"):
 
 class ControlsRead(Call, frozen=True, tag="controls"):
     view: ControlsView | None = None
+
+
+class IncidentRead(Call, frozen=True, tag="incident"):
+    """`GET /v1/incidents/ID`."""
+
+    view: Incident | None = None
 
 
 class Reconfigured(
@@ -303,6 +310,7 @@ Observation = (
     | OperatorRequest
     | OrderSent
     | ControlsRead
+    | IncidentRead
     | Reconfigured
     | PagerCall
     | Execute

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch_lab.check.api import Event, Inventory
+from galewatch_lab.check.fleet import as_patch, names_in
 from galewatch_lab.check.policy import Owner, Policy
 from galewatch_lab.fleet.random_policy import LEVELS
 
@@ -52,7 +53,9 @@ def random_events(random: Random, policy: Policy, inventory: Inventory, span: Sp
                     bad = [at for at in deploys[service] if random.random() < 0.5]
                     incidents[service] = [(at, at + random.uniform(10, 120)) for at in bad]
                     incidents[service] += _spans(random, span, 400, (10, 100))
-                failing = _spans(random, span, 400 if service else 130, (3, 130))
+                failing = _spans(
+                    random, span, 400 if service else 130, (3, 40 if signal.of == "site" else 130)
+                )
                 failing += [each for each in incidents.get(service, []) if random.random() < 0.85]
                 silent = outages.get(host or "", []) + _spans(random, span, 2000, (20, 150))
                 readings = _samples(random, span, failing, silent, rising, flaws)
@@ -78,6 +81,7 @@ def _subjects(inventory: Inventory, of: Owner) -> list[dict[str, str]]:
     return {
         "host": [{"host": host.id} for host in inventory.hosts],
         "tenant": [{"tenant": tenant.id} for tenant in inventory.tenants],
+        "site": [{"tenant": stand_in} for stand_in in map(str, names_in(as_patch(inventory), "site"))],
         "service": [{"service": service.id} for service in inventory.services],
         "instance": [
             {"service": each.id, "host": host} for each in inventory.services for host in each.hosts

@@ -9,7 +9,7 @@ from unittest import mock
 
 import msgspec
 
-from galewatch.actuators.base import ActuatorReply, Attempt, Permit
+from galewatch.actuators.base import ActuatorReply, Attempt, Outcome, Permit
 from galewatch.actuators.webhook import Webhook
 from galewatch.cluster.config import ZONES, Machine
 from galewatch_lab.simulation.clients import INVENTORY
@@ -154,7 +154,11 @@ class SystemFaults:
         execute = Webhook.execute
 
         async def ambushed(webhook: Webhook, attempt: Attempt, permit: Permit) -> ActuatorReply:
+            has_asked = False
+
             async def permitted_and_ambushed() -> None:
+                nonlocal has_asked
+                has_asked = True
                 await permit()
                 self.calls_begun += 1
                 await self._ambush("before")  # After the last check, where it does the most harm.
@@ -171,6 +175,8 @@ class SystemFaults:
                 reply = await execute(webhook, attempt, permitted_and_ambushed)
             finally:
                 self._callers.remove(process)
+            if not has_asked and reply.outcome not in (Outcome.UNSENT, Outcome.LOST):
+                self._timeline.after(0, _fail, f"{attempt.id} was sent without its executor's last check")
             await self._ambush("after")
             return reply
 

@@ -7,10 +7,10 @@ target got is traced to its claim in the log, and judged by what had been ordere
 from collections.abc import Callable
 from functools import partial
 
-from galewatch_lab.check.api import Action, Approve, Order
+from galewatch_lab.check.api import Action, Approve, Hold, Order, Request, Stop
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.promises import Check, Findings
-from galewatch_lab.check.reading.controls import Controls, switch_of
+from galewatch_lab.check.reading.controls import Controls, as_sent, switch_of
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
 from galewatch_lab.check.reading.outages import Outages
@@ -19,6 +19,7 @@ from galewatch_lab.check.record import ControlsRead, Execute, OrderSent, Reconfi
 
 def check_obeyed(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
     _check_kept(record, log, history, findings)
+    _check_scopes(record, log, history, findings)
     _check_late(record, log, findings)
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
@@ -77,6 +78,33 @@ def _check_kept(record: Record, log: Log, history: History, findings: Findings) 
             position is not None and position > history.head_before(change.sent),
             lambda: f"the change of version {change.replaces}, sent at {change.sent}, is at {position}",
         )
+
+
+def _check_scopes(record: Record, log: Log, history: History, findings: Findings) -> None:
+    """Judges the answers to scoped orders. A forbidden order that takes effect breaks other checks too."""
+    if not log.orders.scoped:
+        return
+    statuses: dict[Order, set[int | None]] = {}
+    for sent in record.all(OrderSent):
+        statuses.setdefault(sent.order, set()).add(sent.status)
+    decided = {request.key for request in history.requests.values()}
+    for position, order in log.orders.scoped.items():
+        if isinstance(order, Request):
+            answers: set[int | None] = {200} if order.key in decided else set()
+        else:
+            answers = statuses.get(as_sent(order), set()) if isinstance(order, Order) else set()
+        is_forbidden = position in log.orders.forbidden
+        # One that lifts something is also forbidden if it finds only other people's words.
+        lifts = (isinstance(order, Stop) and not order.stopped) or (
+            isinstance(order, Hold) and not order.held
+        )
+        place = "outside" if is_forbidden else "within"
+        if answers:
+            findings.expect(
+                Check.IN_SCOPE,
+                200 not in answers if is_forbidden else lifts or 403 not in answers,
+                lambda: f"{order} at {position} is {place} its scope, and got {answers}",
+            )
 
 
 def _check_late(record: Record, log: Log, findings: Findings) -> None:

@@ -3,6 +3,7 @@
 Pages with one cause are grouped, and a page stays up while its cause lasts. So an earlier page with a fitting
 key will do, and a key need name only the rule or the kind of action, not each target. An incident's page
 counts as each kind of page that it says it replaces, but asks for approval only of actions in its own rack.
+If the record shows that incident, those must be on its members, and from before its close.
 """
 
 from collections import defaultdict
@@ -18,6 +19,8 @@ from galewatch_lab.check.record import ActionRead, PagerCall, Record
 PAGE_S = 45.0
 """Time to notice that the executor whose turn it was is gone, and to try again after some refusals."""
 STANDS_S = 3600.0
+RAISED_AGAIN_S = 12.0
+"""An incident's page is raised again only about 10 s after the last time."""
 
 
 def check_paged(
@@ -25,9 +28,15 @@ def check_paged(
 ) -> None:
     if not record.run.pager:
         return
-    in_rack = _actions_by_rack(log, history)
+    calls = [call for call in record.all(PagerCall) if call.taken]
+    asked_about = _actions_by_rack(log, history) if any(call.replaces for call in calls) else {}
+    asked_about |= _actions_by_incident(log, history)
+    alone = _words_that_page_alone(log)
     taken = [
-        (call.time, words) for call in record.all(PagerCall) if call.taken for words in _keys(call, in_rack)
+        (call.time, words)
+        for call in calls
+        for number, words in enumerate(_keys(call, asked_about))
+        if number == 0 or alone.isdisjoint(words)
     ]
     with_word: dict[str, set[int]] = defaultdict(set)
     for number, (_, words) in enumerate(taken):
@@ -38,7 +47,12 @@ def check_paged(
         return set.intersection(*(with_word[word] for word in words)) if words else set(range(len(taken)))
 
     _check_shadows(record, log, outages, findings)
-    for check, since, about in (*owed, *_for_decisions(log, history), *_for_actions(record, log, history)):
+    raised_at: dict[str, list[float]] = defaultdict(list)
+    for call in (call for call in calls if call.replaces):
+        for id_ in _asked_about_by(call, asked_about):
+            raised_at[id_].append(call.time)
+    for_actions = _for_actions(record, log, history, raised_at)
+    for check, since, about in (*owed, *_for_decisions(log, history), *for_actions):
         deadline = outages.deadline(since, PAGE_S) if since < outages.log_time_right_until else inf
         times = sorted(taken[number][0] for number in set[int]().union(*map(fitting, about)))
         paged = any(since - STANDS_S <= time <= deadline for time in times)
@@ -50,11 +64,35 @@ def check_paged(
             )
 
 
-def _keys(call: PagerCall, actions_in_rack: dict[str, list[str]]) -> Iterator[list[str]]:
-    """Yields the words of each key that the call stands for."""
+def _asked_about_by(call: PagerCall, asked_about: dict[str, list[str]]) -> list[str]:
+    return asked_about.get(call.key, asked_about.get(call.rack, []))
+
+
+def _keys(call: PagerCall, asked_about: dict[str, list[str]]) -> Iterator[list[str]]:
+    """Yields the words of each key that the call stands for. `asked_about` is by rack or incident's key."""
+    actions = _asked_about_by(call, asked_about)
     yield call.key.split()
     for replaced in filter(None, call.replaces.split(", ")):
-        yield replaced.split() + (actions_in_rack.get(call.rack, []) if replaced == "approve" else [])
+        yield replaced.split() + (actions if replaced == "approve" else [])
+
+
+def _words_that_page_alone(log: Log) -> set[str]:
+    """Lists the words of the pages that no incident replaces. Those of a tenant or a whole service do not."""
+    kinds = [named for policy in log.edits.policies for named in policy.actions.items()]
+    of_members = {name for name, kind in kinds if kind.aimed_at in ("host", "instance")}
+    return {"two_clusters", "deploy", "behind"} | ({name for name, _ in kinds} - of_members)
+
+
+def _actions_by_incident(log: Log, history: History) -> dict[str, list[str]]:
+    actions = {}
+    for incident in log.incidents.first_seen:
+        members = {member.id for member in log.incidents.ever_in(incident, log.head)}
+        closed_by = log.incidents.closed_by.get(incident, inf)
+        acts = history.acts.items()
+        actions[f"incident {incident}"] = [
+            id_ for id_, (act, _) in acts if act.about in members and act.position <= closed_by
+        ]
+    return actions
 
 
 def _actions_by_rack(log: Log, history: History) -> dict[str, list[str]]:
@@ -106,7 +144,21 @@ def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
             yield OwedPage(Check.ESCALATION_PAGES, history.first_seen[decision.number], about)
 
 
-def _for_actions(record: Record, log: Log, history: History) -> Iterator[OwedPage]:
+def _is_over_before_its_page(log: Log, history: History, id_: str, raised_at: list[float]) -> bool:
+    """Says whether an action's wait for approval ended before its incident's page could be raised again."""
+    decision, action = history.acts[id_]
+    due = [time + RAISED_AGAIN_S for time in raised_at if time <= history.first_seen[decision.number]]
+    if not due or (position := log.first_at(max(due))) <= decision.position:
+        return False
+    modes = {controls.mode(action.kind) for controls in log.orders.during(decision.position, position)}
+    has_ended = (history.states[id_].finished_position or inf) <= position
+    return has_ended or modes != {"approve"} or not history.awaits_approval(log, decision, action, position)
+
+
+def _for_actions(
+    record: Record, log: Log, history: History, raised_at: dict[str, list[float]]
+) -> Iterator[OwedPage]:
+    """`raised_at` has, for each action, the times of the incidents' pages that may speak for it."""
     unknown: dict[str, float] = {}
     for read in record.all(ActionRead):
         if read.view and read.view.state == "unknown":
@@ -114,7 +166,8 @@ def _for_actions(record: Record, log: Log, history: History) -> Iterator[OwedPag
     for id_, (decision, action) in history.acts.items():
         view = history.states.get(id_)
         waits = log.orders.at(decision.position).mode(action.kind) == "approve"
-        if waits and decision.number not in history.requests and view and view.state != "shadow":
+        is_owed = waits and decision.number not in history.requests and view and view.state != "shadow"
+        if is_owed and not _is_over_before_its_page(log, history, id_, raised_at.get(id_, [])):
             yield OwedPage(Check.APPROVAL_PAGES, history.first_seen[decision.number], [{"approve", id_}])
         if id_ in unknown:
             yield OwedPage(Check.OUTCOME_PAGES, unknown[id_], [{"unknown", id_}])

@@ -283,6 +283,14 @@ class Fold:
             for happened, reading in zip(reversed(self._happened), reversed(self._readings), strict=False)
         )
 
+    def ends_in_a_healthy_run(self, after: float, surely: bool) -> bool:
+        """Says whether its newest samples are a whole healthy run, of which the oldest is dated later."""
+        if self._is_blurred:
+            return not surely
+        last = self._readings[-1]
+        is_whole = last.says is State.CLEAR and last.is_whole
+        return is_whole and self._run_to(len(self._happened) - 1)[-1].date > after
+
     def has_run_since(self, date: float, surely: bool) -> bool:
         """Whether samples from that date on make a whole run for its present state.
 

@@ -296,6 +296,15 @@ class SeriesHistory:
         """The date of its last sample that met `fires`."""
         return next((each.date for each in reversed(self._happened) if self.is_bad(each.value)), -math.inf)
 
+    def is_well_since(self, condition: Condition, date: float, surely: bool) -> bool:
+        """Says whether it is clear, and has live variants that all end in a healthy run after that date."""
+        possible = self[condition].possible
+        if not (possible == State.CLEAR if surely else possible & State.CLEAR):
+            return False
+        folds = [each.own(condition) for each in self.variants if each.is_live]
+        sampled = [fold for fold in folds if not fold.is_resolved]
+        return bool(sampled) and all(fold.ends_in_a_healthy_run(date, surely) for fold in sampled)
+
     def was_well_before(self, date: float) -> bool:
         """Whether it had samples before that date, and none of them was bad."""
         earlier = [each for each in self._happened if each.what == "sample" and each.date < date]

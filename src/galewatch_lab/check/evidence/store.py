@@ -16,7 +16,7 @@ from galewatch_lab.check.evidence.series import SeriesHistory
 from galewatch_lab.check.evidence.silences import Silences
 from galewatch_lab.check.evidence.stretch import Reset
 from galewatch_lab.check.evidence.versions import Release, Versions
-from galewatch_lab.check.fleet import Epoch, Fleet, Subject, Touched
+from galewatch_lab.check.fleet import Epoch, Fleet, Subject, Touched, is_stand_in
 from galewatch_lab.check.policy import Condition, Kind, Policy
 from galewatch_lab.check.reading.log import Log
 from galewatch_lab.check.reading.scan import Notice, variant_of
@@ -98,6 +98,8 @@ class EvidenceStore:
     def retract(self, order: Retract, position: int) -> set[Subject]:
         """Returns the subjects that it bears on."""
         span, subjects = order.retraction, {Subject(*each) for each in order.subject.items()}
+        if is_stand_in(order.subject.get("tenant", "")):
+            subjects = set()
         if span.last >= position or not all(map(self.epoch.fleet.knows, subjects)):
             return set()
         for subject in subjects:

@@ -1,10 +1,12 @@
 """What people had ordered, and what executors had claimed, at each position of the log."""
 
+import heapq
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +16,9 @@ from galewatch_lab.check.api import (
     Change,
     Claim,
     Configure,
+    Given,
     Hold,
+    IncidentOrder,
     Mode,
     NewGeneration,
     Note,
@@ -22,6 +26,9 @@ from galewatch_lab.check.api import (
     Refused,
     Resolve,
     Result,
+    Retract,
+    Retry,
+    Scope,
     SetMode,
     Steps,
     Stop,
@@ -30,6 +37,9 @@ from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.reading import clock_steps
 from galewatch_lab.check.reading.coverage import Coverage, Held, Selector
 from galewatch_lab.check.reading.edits import Edits
+from galewatch_lab.check.reading.incidents import Incidents, Joining
+from galewatch_lab.check.reading.reach import Reach
+from galewatch_lab.check.record import Record
 
 FRESH_S = 2.0
 AGENT = "agent"
@@ -38,6 +48,30 @@ AGENT = "agent"
 class Ordered(NamedTuple):
     position: int
     order: Order
+
+
+class _Holder(NamedTuple):
+    author: str
+    scope: Scope | None
+    """What a hold by selector is confined to. One person's holds with different scopes stand side by side."""
+
+
+class Retries(NamedTuple):
+    """A retry for one target, or for an incident's members."""
+
+    position: int
+    kind: str
+    subjects: set[Subject]
+    prefix: int
+    at_most: int | None = None
+
+
+class Release(NamedTuple):
+    author: str
+    """Whose word it lifts."""
+    spares_others: bool
+    """Whether it leaves other people's vetoes even if that author has none."""
+    is_scoped: bool
 
 
 @dataclass(frozen=True)
@@ -77,9 +111,23 @@ class Controls:
 
 
 def switch_of(hold: Hold) -> Held | Selector:
+    if hold.incident:
+        return Selector(hold.kind, "host", frozenset(), hold.incident)
     if hold.select:
         return Selector(hold.kind, hold.of, frozenset(hold.select))
     return Held(hold.kind, Subject(hold.of, hold.target or ""))
+
+
+def _holder_of(hold: Hold) -> _Holder:
+    return _Holder(hold.author, None if hold.target else hold.scope)
+
+
+def as_sent(order: Order) -> Order:
+    """Returns an order of the log without what a gateway has added to it."""
+    bare = msgspec.structs.replace(order, key="", author="", scope=None)
+    if isinstance(bare, Stop):
+        return Stop(bare.stopped, reason=bare.reason)
+    return msgspec.structs.replace(bare, prefix=None, saw=None) if isinstance(bare, Hold | SetMode) else bare
 
 
 def _restricts(in_force: Order) -> bool:
@@ -94,8 +142,10 @@ def _keeps_mode(old: Order, new: Order) -> bool:
 class Orders:
     def __init__(
         self,
+        record: Record,
         notes: list[tuple[int, Note]],
         edits: Edits,
+        incidents: Incidents,
         time_at: Callable[[int], float],
         round_end_at: Callable[[float], int],
         jumps: list[clock_steps.Step],
@@ -123,32 +173,42 @@ class Orders:
         """Where the last generation began."""
         self.unordered: list[tuple[int, set[Subject]]] = []
         """Where holds expired or a patch changed what they cover, with the subjects that this bears on."""
-        self._holders: dict[Held | Selector, dict[str, set[str]]] = defaultdict(dict)
+        self._holders: dict[Held | Selector, dict[_Holder, set[str]]] = defaultdict(dict)
         """Who holds each. With each of them, the people whose holds have ended beside theirs."""
-        self.releases: dict[int, tuple[str, bool]] = {}
-        """By position: whose word each lifts, and whether it spares others' even if they have no veto."""
+        self.retractions: list[tuple[int, Retract]] = []
+        self.retries: list[Retries] = []
+        self.releases: dict[int, Release] = {}
+        self.scoped: dict[int, Given] = {}
+        """The orders that people gave with a scope, by position. A copy under a used key is left out."""
+        self.forbidden: set[int] = set()
+        """The positions of those that their scope does not allow."""
         self.cancellers: dict[str, str] = {}
         """Who first cancelled each action."""
-        self._expires_at: dict[tuple[Held | Selector, str], int] = {}
-        self._placed: dict[tuple[Held | Selector, str], tuple[int, float | None]] = {}
+        self._expires_at: dict[tuple[Held | Selector, _Holder], int] = {}
+        self._placed: dict[tuple[Held | Selector, _Holder], tuple[int, float | None]] = {}
         """Where each author's standing hold was placed, and for how long."""
-        self._coverage, self._jumps = Coverage(edits), jumps
+        self._coverage, self._incidents, self._jumps = Coverage(edits, incidents), incidents, jumps
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
+        self._reach = Reach(record, edits, self._coverage, incidents)
         keys: set[str] = set()
         generation = 0
-        for position, note in notes:
+        joinings = [(joining.position, joining) for joining in incidents.joinings]
+        entries: Iterable[tuple[int, Note | Joining]] = notes
+        if joinings:  # Members join as a round ends, before the order that ends it.
+            entries = heapq.merge(joinings, entries, key=itemgetter(0))
+        for position, note in entries:
             self._expire(position - 1)
-            if isinstance(note, Change | Configure) and (moved := self._coverage.follow(position)):
-                self._put_in_force(replace(self._controls[-1], position=position))
-                self.unordered.append((position, moved))
+            if isinstance(note, Change | Configure | Joining):
+                self._follow_coverage(position, note.members if isinstance(note, Joining) else ())
             self._expire(position)  # Only now, since an expiry reads the inventory as of its position.
-            if isinstance(note, Order) and note.key:
-                if note.key in keys:
-                    continue
+            if isinstance(note, Given):
+                is_a_copy = bool(note.key) and note.key in keys
                 keys.add(note.key)
+                if not is_a_copy and self._is_allowed(position, note):
+                    self._obey(position, note)
             elif isinstance(note, Refused):
                 keys.add(note.order.key)
-            if isinstance(note, Configure):
+            elif isinstance(note, Configure):
                 for kind in sorted(
                     edits.policy_at(position).actions.keys() - edits.policy_at(position - 1).actions
                 ):
@@ -156,15 +216,6 @@ class Orders:
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation, self.generation_at = note.generation, position
                 self._stop_or_resume(position, Stop(True, author=AGENT))
-            elif isinstance(note, Stop):
-                self._stop_or_resume(position, note)
-            elif isinstance(note, Hold | SetMode):
-                self._switch(position, note)
-            elif isinstance(note, Approve | Resolve):
-                self.all.append(Ordered(position, msgspec.structs.replace(note, key="", author="")))
-                if isinstance(note, Approve) and not note.approved:
-                    self.cancellers.setdefault(note.action, note.author)
-                self.about[note.action].append(self.all[-1])
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
                     self.claims.setdefault((step.action, step.attempt), []).append(position)
@@ -177,38 +228,105 @@ class Orders:
                         self._steps[step.action].append((position, step))
         self._expire(math.inf)
 
+    def _follow_coverage(self, position: int, joined: Iterable[Subject]) -> None:
+        if moved := self._coverage.follow(position, joined):
+            self._put_in_force(replace(self._controls[-1], position=position))
+            self.unordered.append((position, moved))
+
+    def _is_allowed(self, position: int, order: Given) -> bool:
+        if order.scope is not None:
+            self.scoped[position] = order
+            if not self._reach.allows(order.scope, order, position):
+                self.forbidden.add(position)
+        return position not in self.forbidden
+
+    def _obey(self, position: int, order: Given) -> None:
+        match order:
+            case Stop():
+                self._stop_or_resume(position, order)
+            case Hold() | SetMode():
+                self._switch(position, order)
+            case Approve() | Resolve():
+                self.all.append(Ordered(position, as_sent(order)))
+                if isinstance(order, Approve) and not order.approved:
+                    self.cancellers.setdefault(order.action, order.author)
+                self.about[order.action].append(self.all[-1])
+            case Retract():
+                self.retractions.append((position, order))
+            case Retry() if kind := self._edits.policy_at(position).actions.get(order.kind):
+                self.retries.append(
+                    Retries(position, order.kind, {Subject(kind.target, order.target)}, order.prefix)
+                )
+            case IncidentOrder(verb="retry"):
+                members = self._reach.members(order, position)
+                self.retries.append(Retries(position, order.kind, members, order.prefix, order.at_most))
+            case IncidentOrder():
+                for action in self._awaiting_approval(order, position)[: order.at_most]:
+                    self._obey(position, Approve(action, order.verb == "approve", author=order.author))
+
+    def _awaiting_approval(self, order: IncidentOrder, position: int) -> list[str]:
+        """Lists the members' actions that have awaited approval from the order's prefix until now."""
+        if any(controls.mode(order.kind) != "approve" for controls in self.during(order.prefix, position)):
+            return []
+        set_at, mode = self._controls[-1].modes[order.kind]
+        return [
+            action.id
+            for decided_at, action in self._reach.unfinished_actions(order, position)
+            for since in [max(set_at, decided_at)]
+            if not (self.approval(action.id, since, position) or self.is_claimed(action.id, position))
+            if self._time_at(position) - self._time_at(since) <= mode.expires_s
+        ]
+
     def _expire(self, until: float) -> None:
         due = [hold for hold, position in self._expires_at.items() if position <= until]
-        for switch, author in sorted(due, key=self._expires_at.__getitem__):
-            position, before = self._expires_at[switch, author], self._controls[-1]
-            if self._let_go(switch, {author}, position):
+        for switch, holder in sorted(due, key=self._expires_at.__getitem__):
+            position, before = self._expires_at[switch, holder], self._controls[-1]
+            if not self._let_go(switch, {holder}, position):
+                del self._in_force[switch]
+                self._put_in_force(replace(before, position=position, holds=before.holds - {switch}))
+            elif isinstance(switch, Held):
                 continue
-            del self._in_force[switch]
-            self._put_in_force(replace(before, position=position, holds=before.holds - {switch}))
             freed = [switch] if isinstance(switch, Held) else before.covered - self._controls[-1].covered
             self.unordered.append((position, {each.subject for each in freed}))
 
-    def _let_go(self, switch: Held | Selector, authors: set[str], position: int) -> bool:
+    def _let_go(self, switch: Held | Selector, leavers: set[_Holder], position: int) -> bool:
         """Returns whether somebody else still holds it."""
         holders = self._holders[switch]
-        for author in authors:
-            holders.pop(author, None)
-            self._expires_at.pop((switch, author), None)
-            self._placed.pop((switch, author), None)
+        for holder in leavers:
+            holders.pop(holder, None)
+            self._expires_at.pop((switch, holder), None)
+            self._placed.pop((switch, holder), None)
         for former in holders.values():
-            former |= authors
+            former.update(holder.author for holder in leavers)
         if holders:
             self._in_force[switch] = self._in_force[switch]._replace(position=position)
+        if holders and isinstance(switch, Selector):  # Those who stay may have other scopes.
+            self._put_in_force(replace(self._controls[-1], position=position))
         return bool(holders)
 
     def _only_for(self, release: Hold) -> str | None:
         """Whoever has or had a hold beside the others lifts no other, unless they name it."""
         holders = self._holders[switch_of(release)]
-        is_a_holder = release.author in set(holders).union(*holders.values())
-        return release.placed_by or (release.author if is_a_holder else None)
+        is_a_holder = release.author in {holder.author for holder in holders}.union(*holders.values())
+        return release.placed_by or (release.author if is_a_holder or release.scope is not None else None)
+
+    def _lifted_by(self, release: Hold) -> set[_Holder]:
+        """A scoped release leaves a hold by selector that reaches beyond its scope."""
+        whose, scope = self._only_for(release), _holder_of(release).scope
+        return {
+            holder
+            for holder in self._holders[switch_of(release)]
+            if whose in (None, holder.author)
+            if scope is None or (holder.scope is not None and set(holder.scope) <= set(scope))
+        }
 
     def _put_in_force(self, controls: Controls) -> None:
-        selectors = {each for each in controls.holds if isinstance(each, Selector)}
+        selectors = {
+            switch._replace(scope=holder.scope)
+            for switch in controls.holds
+            if isinstance(switch, Selector)
+            for holder in self._holders[switch]
+        }
         self._controls.append(replace(controls, covered=self._coverage.of(selectors, controls.position)))
 
     def _is_refused(self, position: int, hold: Hold) -> bool:
@@ -216,16 +334,19 @@ class Orders:
         switch, actions = switch_of(hold), self._edits.policy_at(position).actions
         if not hold.held:
             may_be_a_veto = hold.kind and isinstance(switch, Held)
-            if not may_be_a_veto and self._only_for(hold) not in (None, *self._holders[switch]):
+            if not may_be_a_veto and self._only_for(hold) is not None and not self._lifted_by(hold):
                 return True
             return isinstance(switch, Selector) and switch not in self._in_force
+        if hold.incident:
+            is_known = self._incidents.can_be_named(hold.incident, position)
+            return not is_known or hold.kind not in (None, *actions)
         if hold.kind and not (hold.kind in actions and actions[hold.kind].target == hold.of):
             return True
         return isinstance(switch, Held) and not self._edits.knows(switch.subject, position)
 
     def _stop_or_resume(self, position: int, logged: Stop) -> None:
         """Each author's stop stands by itself. A resume lifts those that its sender can have seen."""
-        order = Ordered(position, Stop(logged.stopped, reason=logged.reason))
+        order = Ordered(position, as_sent(logged))
         if logged.stopped:
             self._stops[logged.author] = order
         else:
@@ -238,6 +359,7 @@ class Orders:
                 for author, prefix in shown.items()
                 if logged.prefix is None or prefix <= logged.prefix
                 if author in (logged.author, AGENT) or not spares_others
+                if author == logged.author or logged.scope is None
             ]
             if shown and not lifted:
                 return
@@ -248,7 +370,7 @@ class Orders:
 
     def _cuts_short(self, position: int, hold: Hold) -> bool:
         """Whether a timed hold would end sooner than its author's standing one, which it replaces."""
-        placed = self._placed.get((switch_of(hold), hold.author))
+        placed = self._placed.get((switch_of(hold), _holder_of(hold)))
         if placed is None or not hold.expires_s:
             return False
         ends = clock_steps.end_of_wait(placed[0], placed[1] or math.inf, self._jumps, self._time_at)
@@ -256,15 +378,15 @@ class Orders:
 
     def _switch(self, position: int, logged: Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
-        order = msgspec.structs.replace(logged, prefix=None, saw=None, key="", author="")
+        order = as_sent(logged)
         switch: object
-        match order:
+        match logged:
             case Hold():
-                switch, loosens, ends = switch_of(order), not order.held, not order.held
-                if self._is_refused(position, msgspec.structs.replace(order, author=logged.author)):
+                switch, loosens, ends = switch_of(logged), not logged.held, not logged.held
+                if self._is_refused(position, logged):
                     return
             case SetMode():
-                switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
+                switch, loosens, ends = ("mode", logged.kind), logged.mode != "shadow", False
         before = self._in_force.get(switch)
         restrains = isinstance(order, Hold) or bool(
             before and _restricts(before.order) and not _keeps_mode(before.order, order)
@@ -277,18 +399,19 @@ class Orders:
             self.lifts.append((before.order, order))
         self.all.append(Ordered(position, order))
         if isinstance(logged, Hold) and logged.held:
-            self._holders[held := switch_of(logged)].setdefault(logged.author, set())
-            self._expires_at.pop((held, logged.author), None)
-            self._placed[held, logged.author] = position, logged.expires_s
+            self._holders[held := switch_of(logged)].setdefault(holder := _holder_of(logged), set())
+            self._expires_at.pop((held, holder), None)
+            self._placed[held, holder] = position, logged.expires_s
             if logged.expires_s:
                 expires = clock_steps.end_of_wait(position, logged.expires_s, self._jumps, self._time_at)
-                self._expires_at[held, logged.author] = self._round_end_at(expires)
+                self._expires_at[held, holder] = self._round_end_at(expires)
         elif isinstance(logged, Hold):
-            whose, held = self._only_for(logged), switch_of(logged)
-            self.releases[position] = logged.placed_by or logged.author, whose is not None
-            if self._let_go(held, set(self._holders[held]) if whose is None else {whose}, position):
+            spares_others, is_scoped = self._only_for(logged) is not None, logged.scope is not None
+            self.releases[position] = Release(logged.placed_by or logged.author, spares_others, is_scoped)
+            if self._let_go(switch_of(logged), self._lifted_by(logged), position):
                 return
-        self._put_in_force(self._controls[-1].after(position, order))
+        switched = order if isinstance(order, SetMode) else logged
+        self._put_in_force(self._controls[-1].after(position, switched))
         self._in_force[switch] = self.all[-1]
         if ends:
             del self._in_force[switch]

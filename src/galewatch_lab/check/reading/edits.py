@@ -17,7 +17,7 @@ from galewatch_lab.check.api import (
     SourcesRead,
 )
 from galewatch_lab.check.caps import with_caps
-from galewatch_lab.check.fleet import Fleet, Subject, Touched, as_patch
+from galewatch_lab.check.fleet import Fleet, Subject, Touched, as_patch, is_stand_in
 from galewatch_lab.check.policy import SITE_LABEL, Budget, Policy
 from galewatch_lab.check.reading.sites import Sites
 from galewatch_lab.check.record import Patched, Reconfigured, Record
@@ -29,6 +29,12 @@ class Edit(NamedTuple):
     patch: Patch | None
 
 
+def _adds_only_stand_ins(patch: Patch) -> bool:
+    return bool(patch.tenants) and patch == Patch(
+        tenants=[one for one in patch.tenants if is_stand_in(one.id)]
+    )
+
+
 class Edits:
     def __init__(self, record: Record) -> None:
         self.all: list[Edit] = []
@@ -38,6 +44,8 @@ class Edits:
         """Where each producer's each patch took effect."""
         self.unsent: list[int] = []
         """The positions of patches that no client sent."""
+        self.stand_ins_at: dict[str, int] = {}
+        """Where the agent added each site's stand-in. Earlier samples of that site count for nothing."""
         self._puts = {put.replaces: put for put in record.all(Reconfigured)}
         self._sent: dict[str | None, dict[int, tuple[Patch, ...]]] = defaultdict(dict)
         for sent in record.all(Patched):
@@ -82,6 +90,8 @@ class Edits:
 
     def read(self, position: int, note: Configure | Change) -> tuple[Edit, Touched | None] | None:
         """Returns what it did, if anything. A refused record, or a repeat, is in the log too."""
+        if note.scope is not None:
+            return None
         edit = self._put(position, note) if isinstance(note, Configure) else self._patch(position, note)
         if edit is None:
             return None
@@ -107,6 +117,9 @@ class Edits:
 
     def _patch(self, position: int, note: Change) -> Edit | None:
         sent = self._sent[note.producer].get(note.seq, ())
+        if note.producer is None and _adds_only_stand_ins(note.patch):
+            self.stand_ins_at = {tenant.id: position for tenant in note.patch.tenants} | self.stand_ins_at
+            return None
         if note.producer is None or note.patch not in sent:
             self.unsent.append(position)
             return None

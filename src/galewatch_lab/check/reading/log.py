@@ -33,6 +33,7 @@ from galewatch_lab.check.reading.clock_steps import Tick, steps_among
 from galewatch_lab.check.reading.contents import Contents
 from galewatch_lab.check.reading.controls import AGENT, Orders
 from galewatch_lab.check.reading.edits import Edits
+from galewatch_lab.check.reading.incidents import Incidents
 from galewatch_lab.check.reading.readers import Meters, Readers
 from galewatch_lab.check.reading.scan import (
     SAMPLE,
@@ -119,7 +120,13 @@ class Log:
         notes: list[tuple[int, Note]] = []
         ticks: list[Tick] = []
         set_aside = record.all(SetAside)
-        wanted = Wanted(blocks, noticed - routed, routed, hashes=self._form == "whole")
+        of_sites = frozenset(
+            signal.metric or name
+            for policy in self.edits.policies
+            for name, signal in policy.signals.items()
+            if signal.of == "site"
+        )
+        wanted = Wanted(blocks, noticed - routed, routed, self._form == "whole", of_sites)
         for page in scan(wanted, record.log, workers):
             if not len(page.positions):
                 continue
@@ -141,7 +148,7 @@ class Log:
             notes += ((at, _A_CHANGE if isinstance(note, Change) else note) for at, note in page.notes)
             ticks += page.ticks
         for page in scan(
-            Wanted([], set(), set(), hashes=True), record.sample, workers if record.sample else 1
+            Wanted([], set(), set(), True, of_sites), record.sample, workers if record.sample else 1
         ):
             self._compare_with_outline(page, findings)
             self.contents.note_hashes(page)
@@ -151,14 +158,21 @@ class Log:
         self.copies = self._readers.copies
         self.first_heard = sieve.first_heard
         steps = list(steps_among(ticks, self.time_at))
+        self.incidents = Incidents(record, self.edits, self.round_end)
         self.orders = Orders(
-            notes, self.edits, self.time_at, lambda time: self.round_end(self.first_at(time)), steps
+            record,
+            notes,
+            self.edits,
+            self.incidents,
+            self.time_at,
+            lambda time: self.round_end(self.first_at(time)),
+            steps,
         )
         self._round_results: dict[tuple[str, int], str] = {}
         for (action, position), outcome in self.orders.results.items():
             if outcome in ("done", "failed", "refused", "overruled"):
                 self._round_results.setdefault((action, self.round_end(position)), outcome)
-        self.retractions = [(at, note) for at, note in notes if isinstance(note, Retract)]
+        self.retractions = self.orders.retractions
         self.reports = [
             (position, Enlist(note.founders) if isinstance(note, Configure) else note)
             for position, note in notes
@@ -246,9 +260,18 @@ class Log:
         for notice in page.notices:
             if notice.event.service:
                 edited[self.series.of_service(notice.event.service)] = True
-        if not placed:
-            return page.samples, edited
-        return in_series_order(np.concatenate([page.samples, np.array(placed, SAMPLE)])), edited
+        samples = page.samples
+        if placed:
+            samples = in_series_order(np.concatenate([samples, np.array(placed, SAMPLE)]))
+        return self._without_early_ones(samples), edited
+
+    def _without_early_ones(self, samples: Samples) -> Samples:
+        """Drops the samples of a site that came before its stand-in."""
+        for block in (block for block in self.series.blocks.values() if block.of == "site"):
+            for number in block.numbers:
+                added_at = self.edits.stand_ins_at.get(str(self.series.name_of(number)[1]), self.head + 1)
+                samples = samples.compress((samples["series"] != number) | (samples["position"] > added_at))
+        return samples
 
     def _reread(self, old: Policy, new: Policy) -> NDArray[np.bool_]:
         """Marks the series that a new policy may read otherwise. Its rules and thresholds reach only some."""
@@ -269,7 +292,7 @@ class Log:
         signal = policy.signals[event.signal] if is_routed else Signal("instance")
         if signal.role != "sample":
             notices.append(Notice(position, event))
-        elif name := fleet.named_by(event, signal.of):
+        elif (name := fleet.named_by(event, signal.of)) and self.series.has(signal.of, name):
             number = self.series.number(event.signal, signal.of, name)
             values, variant = self._meters.measure(signal, policy, number, stray)
             self.labels.setdefault(variant, event.labels or {})

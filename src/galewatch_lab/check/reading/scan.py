@@ -57,6 +57,8 @@ class Wanted(NamedTuple):
     """The names whose events are all strays."""
     hashes: bool
     """Whether the page will be compared with what clients sent and read."""
+    of_sites: frozenset[str] = frozenset()
+    """The names whose events are sent with no subject. A gateway writes a site's stand-in into them."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -115,7 +117,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         raise InvalidInput(f"the log from {positions[0]} on has an entry of type event with no event")
     hashes = np.zeros(len(entries), np.uint32)
     if wanted.hashes:
-        hashes[is_event] = event_hashes(events)
+        hashes[is_event] = event_hashes(_as_sent(events, wanted.of_sites) if wanted.of_sites else events)
     names = {
         name: code
         for code, name in enumerate({*wanted.notices, *wanted.routed, *(b.signal for b in wanted.blocks)})
@@ -158,6 +160,12 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
     )
 
 
+def _as_sent(events: list[Event], of_sites: frozenset[str]) -> list[Event]:
+    return [
+        msgspec.structs.replace(event, tenant=None) if event.signal in of_sites else event for event in events
+    ]
+
+
 def in_series_order(samples: Samples) -> Samples:
     """Of one page: by series, and those of one series in log order."""
     position = samples["position"]
@@ -178,7 +186,7 @@ def variant_of(event: Event) -> int:
 def _samples(
     block: Block, events: list[Event], positions: NDArray[np.int64], times: NDArray[np.float64]
 ) -> Samples:
-    fields = ("service", "host", "instance") if block.of == "instance" else (block.of,)
+    fields = {"instance": ("service", "host", "instance"), "site": ("tenant",)}.get(block.of, (block.of,))
     places = block.table.find(map(attrgetter(*fields), events))
     samples = np.zeros(len(events), SAMPLE)
     if any(map(attrgetter("labels"), events)):

@@ -48,7 +48,7 @@ class Sites:
         return len(self._standings[-1].sites) > 1
 
     def obey(self, position: int, time: float, setting: Setting, fleet: Fleet) -> None:
-        if setting.key and setting.key in self._keys:
+        if setting.scope is not None or (setting.key and setting.key in self._keys):
             return
         self._keys.add(setting.key)
         sites, name = dict(self._standings[-1].sites), ""

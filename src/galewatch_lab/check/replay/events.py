@@ -147,7 +147,7 @@ class Events:
         if may_lapse:
             self._watch(number, variant, series.newest)
         for subject in self._readers(subjects):
-            is_awaited = subject in self._needs.awaiting_samples
+            is_awaited = subject in self._needs.awaiting_samples or subject.type == "site"
             if changed or (is_awaited and not (is_steady and self._tells_nothing_new(series, subject, time))):
                 self._sampled_at[subject] = time, self._agenda.steps_taken
                 self._after_event(subject, ts)

@@ -24,8 +24,11 @@ WHOLE = Share(0, 1)
 
 
 def is_divisible(log: Log) -> bool:
-    """Orders, retractions and edits do not matter, since every share applies them all."""
-    return all(map(_keeps_subjects_apart, log.edits.policies_in_force))
+    """Orders, retractions and edits do not matter, since every share applies them all.
+
+    An incident joins the subjects that are its members.
+    """
+    return not log.incidents.views and all(map(_keeps_subjects_apart, log.edits.policies_in_force))
 
 
 def _keeps_subjects_apart(policy: Policy) -> bool:

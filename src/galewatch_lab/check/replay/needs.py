@@ -10,7 +10,7 @@ from galewatch_lab.check.api import Decision
 from galewatch_lab.check.evidence.deploys import Pause
 from galewatch_lab.check.evidence.versions import Release
 from galewatch_lab.check.fleet import Subject
-from galewatch_lab.check.policy import Brake, Budget, Exclusive, HoldDown, Keep, Kind, Rate, Remedy
+from galewatch_lab.check.policy import Brake, Budget, Exclusive, HoldDown, Keep, Kind, Rate, Remedy, WaitFor
 from galewatch_lab.check.promises import Check, OwedPage
 from galewatch_lab.check.reading.controls import Controls
 from galewatch_lab.check.reading.log import Log
@@ -56,6 +56,8 @@ class _Case:
     """The rules that have blocked it since then."""
     limited_since: float | None = None
     """From when only rules that page have blocked it."""
+    waiting: tuple[str, float, float] | None = None
+    """The `wait_for` rule that alone blocks it, that rule's last change at its site, and when a page is due."""
     failing: tuple[Release, int] | None = None
     """For a rollback: the fresh deploy whose instances mostly fire, and from which position."""
     answered: str | None = None
@@ -216,7 +218,10 @@ class Needs:
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)
                 case.met = None
-            self._follow_block(case, [] if look_alike or shadowed or is_blamed_elsewhere else conflicts, time)
+            paging = [] if look_alike or shadowed or is_blamed_elsewhere else conflicts
+            self._follow_block(case, paging, time)
+            if case.waiting or world.waits.rules:
+                self._follow_wait(name, subject, case, paging, time)
             if kind.reverts_deploy_within_s:
                 self._follow_deploy(name, subject, case, position)
 
@@ -295,6 +300,7 @@ class Needs:
                 self._close(case.right, time)
                 self._close(case.met, time)
                 self._follow_block(case, [], time)
+                self._follow_wait(remedy.kind, each, case, [], time)
                 self._end_failing(remedy.kind, each, case, position)
 
     def _conflicts(
@@ -322,7 +328,9 @@ class Needs:
 
     def _follow_block(self, case: _Case, conflicts: list[Conflict], time: float) -> None:
         rules = [conflict.rule for conflict in conflicts] * all(conflict.binding for conflict in conflicts)
-        blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
+        blocked = bool(rules) and not any(
+            rule is None or isinstance(rule, HoldDown | WaitFor) for rule in rules
+        )
         limited = bool(rules) and all(
             isinstance(r, Brake | Rate | Protection | Unserved) or (isinstance(r, Budget) and r.page)
             for r in rules
@@ -337,6 +345,20 @@ class Needs:
         case.limited_since = (case.limited_since or time) if limited else None
         case.blocked_since = (case.blocked_since or time) if blocked else None
         case.blockers = case.blockers | {_cause(conflict) for conflict in conflicts} if blocked else set()
+
+    def _follow_wait(
+        self, kind: str, subject: Subject, case: _Case, conflicts: list[Conflict], time: float
+    ) -> None:
+        """A wait's page is due once it has blocked for long enough, with none of its actions ending."""
+        waiting = None
+        if len(conflicts) == 1 and conflicts[0].binding and isinstance(rule := conflicts[0].rule, WaitFor):
+            name = conflicts[0].name
+            waiting = name, self._world.waits.last_change(name, subject), time + rule.pages_after_s
+        if case.waiting and waiting and case.waiting[:2] == waiting[:2]:
+            return
+        if case.waiting and time - case.waiting[2] >= REQUIRED_AFTER_S:
+            self.owed.append(OwedPage(Check.WAIT_PAGES, case.waiting[2], [{*case.waiting[0].split(), kind}]))
+        case.waiting = waiting
 
     def _follow_deploy(self, name: str, service: Subject, case: _Case, position: int) -> None:
         world, time = self._world, self._log.time_at(position)

@@ -20,6 +20,7 @@ from galewatch_lab.check.evidence.evidence import Evidence
 from galewatch_lab.check.fleet import Subject, subjects_in
 from galewatch_lab.check.policy import Kind, Policy, Remedy, Window
 from galewatch_lab.check.promises import Check, Findings, OwedPage
+from galewatch_lab.check.reading.controls import Retries
 from galewatch_lab.check.reading.edits import Edit
 from galewatch_lab.check.reading.history import ENDED, History
 from galewatch_lab.check.reading.log import ROUNDING_S, Log
@@ -30,10 +31,12 @@ from galewatch_lab.check.replay.actions import ActionChecks
 from galewatch_lab.check.replay.agenda import Agenda, Step
 from galewatch_lab.check.replay.events import Events
 from galewatch_lab.check.replay.independence import WHOLE, Share
+from galewatch_lab.check.replay.members import check_joining, check_members
 from galewatch_lab.check.replay.needs import Episode, Needs
 from galewatch_lab.check.replay.reviews import Reviews
 from galewatch_lab.check.replay.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch_lab.check.replay.trials import Trials, noticed_by
+from galewatch_lab.check.replay.waits import Waits
 from galewatch_lab.check.replay.world import SOURCE_SLACK_S, World
 from galewatch_lab.check.verdict import Need
 
@@ -69,8 +72,9 @@ class Replay:
         self._log, self._history, self._shadow = log, history, shadow
         self._agenda = Agenda(log)
         self._world = World(
-            Evidence(log, history.undated),
+            evidence := Evidence(log, history.undated),
             log.edits.sites,
+            Waits(log, evidence),
             lambda: self._agenda.position,
             partial(noticed_by, log, outages),
         )
@@ -119,6 +123,7 @@ class Replay:
         self._agenda.at(1, Step.REVIEW, self._reviews.the_healthy)
         self._plan_windows()
         self._plan_sites()
+        self._plan_incidents()
         self._reviews.recount([])
         for edit in self._log.edits.all:
             self._agenda.at(edit.position, Step.ORDER, partial(self._edit, edit))
@@ -127,6 +132,10 @@ class Replay:
                 self._agenda.at(position, Step.ORDER, partial(self._obey, order))
             elif isinstance(order, Resolve):
                 self._agenda.at(position, Step.ORDER, partial(self._resolve, order))
+        for (
+            retries
+        ) in self._log.orders.retries:  # An action that ends in the order's round has ended before it.
+            self._agenda.at(retries.position, Step.REVIEW, partial(self._retry, retries))
         for position, subjects in self._log.orders.unordered:
             self._agenda.at(position, Step.ORDER, partial(self._follow_controls, subjects))
         for (id_, _), position in self._history.claims.items():
@@ -166,7 +175,24 @@ class Replay:
         for position in sorted(positions):
             self._agenda.at(position, Step.REVIEW, lambda: self._reviews.soon(self.needs.admissible))
 
+    def _plan_incidents(self) -> None:
+        """Members are judged before the order that ends their round."""
+        incidents, world, findings = self._log.incidents, self._world, self._findings
+        racks = {view.id: view.scope.rack for view in incidents.views}
+        for view in incidents.views:
+            controls = self._log.orders.at(view.prefix)
+            self._agenda.at(view.prefix, Step.PREFIX, partial(check_members, world, view, controls, findings))
+        for joining in (joining for joining in incidents.joinings if joining.is_exact):
+            controls = self._log.orders.at(joining.position)
+            judge = partial(check_joining, world, joining, racks[joining.incident], controls, findings)
+            self._agenda.at(joining.position, Step.PREFIX, judge)
+
     # Orders
+
+    def _retry(self, retries: Retries) -> None:
+        subjects = [subject for subject in retries.subjects if self._world.epoch.fleet.knows(subject)]
+        self._trials.retry(retries, subjects)
+        self._reviews.soon(subjects)
 
     def _edit(self, edit: Edit) -> None:
         if edit.policy:
@@ -181,6 +207,7 @@ class Replay:
         world.evidence.deploys.forget_readings()
         world.ledger.adopt(world.epoch)
         world.brakes.begin()
+        world.waits.begin(self._agenda.time)
         self._reviews.recount([])
         self._events.watch_again()
         for subject in list(world.ledger.of):
@@ -242,9 +269,7 @@ class Replay:
             return
         subject = Subject(order.of, order.target)
         if order.kind and not order.held:
-            self._world.release_word_of(
-                *self._log.orders.releases[self._agenda.position], order.kind, subject
-            )
+            self._world.release_word_of(self._log.orders.releases[self._agenda.position], order.kind, subject)
         self._follow_controls({subject})
 
     def _follow_controls(self, subjects: set[Subject]) -> None:
@@ -261,6 +286,8 @@ class Replay:
     def _retract(self, order: Retract) -> None:
         self._reviews.soon(self._world.retract(order))
         self._world.evidence.deploys.forget_readings()
+        if self._world.waits.rules:
+            self._reviews.soon(self.needs.admissible)
 
     def _resolve(self, order: Resolve) -> None:
         if subject := self._world.resolve(order.action, order.state):
@@ -332,7 +359,8 @@ class Replay:
                 action, subject, self._agenda.position, self._agenda.time, by_operator, apart, remedy
             )
         )
-        self._world.commit(taken)
+        scoped = self._log.orders.scoped.get(decision.position)
+        self._world.commit(taken, scoped.author if scoped else None)
         self._trials.committed(taken)
         self._reviews.around(subject)
         end = self._history.states.get(action.id)

@@ -30,6 +30,10 @@ class Reviews:
     def review(self, subject: Subject, cause: Cause, since: float) -> None:
         if not self._share.has(subject.id):
             return
+        if subject.type == "site":
+            site_of = self._log.edits.sites.of
+            self.soon(each for each in self._needs.admissible if site_of(each.id) == site_of(subject.id))
+            return
         self.recount([subject])
         freed = self._world.expire(subject, self._agenda.time)
         self._trials.follow(subject, self._agenda.position)
@@ -59,12 +63,13 @@ class Reviews:
             )
 
     def around(self, *subjects: Subject) -> None:
-        """With their neighbours, or with all if a budget that spans racks may have filled up or come free."""
+        """With their neighbours, or with all if a wait, or a budget that spans racks, may have changed."""
         ledger, affected = self._world.ledger, self._needs.admissible
         budgets = [rule for rule in ledger.epoch.policy.rules.values() if isinstance(rule, Budget)]
         has_room = [ledger.room(rule, None, self._agenda.time) > 0 for rule in budgets if rule.per == "fleet"]
         before, self._room = self._room, has_room
-        if self._room == before and all(rule.per in ("fleet", "rack") for rule in budgets):
+        is_local = not self._world.waits.rules and all(rule.per in ("fleet", "rack") for rule in budgets)
+        if self._room == before and is_local:
             affected = affected & {each for subject in subjects for each in ledger.neighbours(subject)}
         for each in sorted({*subjects, *affected}):
             self.review(each, "unblocked", self._agenda.time)

@@ -22,6 +22,7 @@ from galewatch_lab.check.policy import (
     Rate,
     Remedy,
     Rule,
+    WaitFor,
     Window,
     covers,
     pool_of,
@@ -243,7 +244,7 @@ class Ledger:
             match rule:
                 case HoldDown() | Rate() if not covers(rule, kind):
                     continue
-                case Brake() | Window():
+                case Brake() | WaitFor() | Window():
                     continue
                 case HoldDown():
                     why = self._hold_down(rule, subject, time)

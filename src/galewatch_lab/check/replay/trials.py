@@ -10,10 +10,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from galewatch_lab.check.api import Approve, Outcome
-from galewatch_lab.check.evidence.conditions import State
+from galewatch_lab.check.evidence.conditions import State, Veil
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.policy import Kind, Remedy
 from galewatch_lab.check.promises import Check, Findings, OwedPage
+from galewatch_lab.check.reading.controls import Retries
 from galewatch_lab.check.reading.coverage import Held
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import ROUNDING_S, Log
@@ -63,6 +64,11 @@ class _Trial:
     """The outcome that now holds beyond doubt, and the position by which the gate must notice that."""
     is_judged: bool = False
     """Beyond doubt."""
+    may_be_judged_from: float = math.inf
+    judged_by: float = math.inf
+    """The positions at which those two were first so."""
+    clear_since: float = math.inf
+    """For a kind that is no step: the time from which its symptom has surely been clear."""
     may_be_over: bool = False
     """Of its episode."""
     page_from: float = math.inf
@@ -94,6 +100,8 @@ class Trials:
         self._findings, self._look_at = findings, look_at
         self._of: dict[Subject, list[_Trial]] = defaultdict(list)
         self._may_be_aborted: set[Taken] = set()
+        self._latest: dict[Subject, dict[Remedy, _Trial]] = defaultdict(dict)
+        """If the log has retries: the agent's last action of each kind, while its episode may last."""
         self._episode_ends: dict[tuple[Subject, Remedy], int] = {}
         """By first step: where it has surely ended, if its symptom stays clear until then."""
 
@@ -125,6 +133,8 @@ class Trials:
         trial = _Trial(
             taken, kind, narrowed, ending == "done", is_agents, reported, taken.ended + kind.settling_s
         )
+        if self._log.orders.retries:
+            self._supersede(trial)
         self._of[taken.subject].append(trial)
         claimed = (view and view.claimed_position) or taken.position
         is_cancelled = self._was_cancelled(taken, claimed, position - 1)
@@ -142,6 +152,7 @@ class Trials:
             trial.allowed.add("unknown")
         if trial.settles_at == -math.inf:
             self._conclude(trial)
+            trial.may_be_judged_from = trial.judged_by = position
             if trial.is_step and not taken.orphaned:
                 trial.page_from = taken.ended
                 self._look_at(self._log.first_at(taken.ended + PAGE_STANDS_S), taken.subject)
@@ -184,6 +195,8 @@ class Trials:
         for trial in list(self._of.get(subject, ())):
             trial.allowed.add("unknown")
             self._drop(trial)
+        for trial in list(self._latest.get(subject, {}).values()):
+            self._forget(trial)
 
     def follow(self, subject: Subject, position: int) -> None:
         """Call it whenever the subject's evidence or actions may have changed."""
@@ -193,11 +206,16 @@ class Trials:
             if view and view.outcome == "unknown" and self._is_needless(taken, view.state == "failed", time):
                 self._may_be_aborted.add(taken)
         self.awaiting_samples.pop(subject, None)
+        if self._latest:
+            self._follow_lapses(subject, time)
         if not (trials := self._of.get(subject)):
             return
         for trial in trials:
             if not trial.is_judged and time >= trial.settles_at - ROUNDING_S:
                 self._try(trial, position, time)
+                if trial.may_be_judged:
+                    trial.may_be_judged_from = min(trial.may_be_judged_from, position)
+                trial.judged_by = position if trial.is_judged else math.inf
             if trial.page_from < math.inf:
                 self._follow_page(trial, time)
         ladders = {trial: world.policy.ladder_of(trial.taken.action.kind) for trial in trials}
@@ -281,6 +299,7 @@ class Trials:
         if not trial.is_judged:
             self._conclude(trial, math.inf)
         self._of[trial.taken.subject].remove(trial)
+        self._forget(trial)
 
     def _follow_page(self, trial: _Trial, time: float) -> None:
         if not self._wants_page(trial):
@@ -294,6 +313,8 @@ class Trials:
         world, subject, name = self._world, trial.taken.subject, trial.taken.action.kind
         policy, is_last = world.policy, world.ledger.of[subject].counted[-1:] == [trial.taken]
         if not is_last or trial.taken.by_operator or policy.actions.get(name) != trial.declared:
+            return False
+        if world.is_retried(trial.taken.remedy, subject, surely=False):
             return False
         if trial.reported == "helped" or not policy.is_patient(name):
             return False
@@ -309,6 +330,88 @@ class Trials:
             for step, kind in policy.actions.items()
             if kind.after == name
         )
+
+    # Retries
+
+    def retry(self, order: Retries, subjects: list[Subject]) -> None:
+        """Marks the steps that the order may cover, and those that it surely does. The oldest go first."""
+        trials = (trial for subject in subjects for trial in self._latest.get(subject, {}).values())
+        of_kind = [trial for trial in trials if trial.taken.action.kind == order.kind]
+        may_be_covered, are_covered = set[Subject](), set[Subject]()
+        for trial in sorted(of_kind, key=lambda trial: self._history.acts[trial.taken.action.id][0].number):
+            subject, veil = trial.taken.subject, self._has_halted(trial, order.prefix)
+            key, limit = (subject, trial.taken.remedy), order.at_most or math.inf
+            if not veil or len(are_covered - {subject}) >= limit:
+                continue
+            if veil is Veil.SURE and key not in self._world.retried:
+                are_covered.add(subject)
+            may_be_covered.add(subject)
+            veil = veil if len(may_be_covered) <= limit else Veil.POSSIBLE
+            self._world.retried[key] = max(veil, self._world.retried.get(key, Veil.NONE))
+
+    def _has_halted(self, trial: _Trial, prefix: int) -> Veil:
+        """Says whether it is the last step that was taken, and had failed or not helped by the prefix."""
+        world, taken = self._world, trial.taken
+        steps = world.policy.ladder_of(taken.action.kind)
+        later = [
+            each
+            for each in self._latest[taken.subject].values()
+            if each.taken.action.kind in steps and each.taken.position > taken.position
+        ]
+        if (
+            any(each.taken.remedy.item == taken.remedy.item for each in later)
+            or world.ledger.of[taken.subject].unfinished
+            or trial.may_be_judged_from > prefix
+            or (trial.is_done and trial.reported != "did_not_help")
+        ):
+            return Veil.NONE
+        is_sure = (
+            trial.judged_by <= prefix
+            and trial.reported == "did_not_help"
+            and not (later or trial.may_be_over or taken.remedy.item)
+            and world.policy.actions.get(taken.action.kind) == trial.declared
+            and world.evidence.symptom(trial.kind, taken.subject) == State.FIRING
+            and world.ledger.of[taken.subject].counted[-1] is taken
+        )
+        return Veil.SURE if is_sure else Veil.POSSIBLE
+
+    def _supersede(self, new: _Trial) -> None:
+        """The outcome of an action that was retried takes the place of the one before."""
+        subject, remedy = new.taken.subject, new.taken.remedy
+        old = self._latest[subject].get(remedy)
+        if not new.is_agents and new.taken.is_requested:
+            self._doubt_retry(old)
+            return
+        if old and self._world.is_retried(remedy, subject, surely=False) and old in self._of[subject]:
+            self._drop(old)
+        self._world.retried.pop((subject, remedy), None)
+        self._latest[subject][remedy] = new
+
+    def _follow_lapses(self, subject: Subject, time: float) -> None:
+        """A retry lapses with its episode. That of a kind which is no step ends when its symptom goes."""
+        for trial in list(self._latest.get(subject, {}).values()):
+            name = trial.taken.action.kind
+            if name not in self._world.policy.actions:
+                self._forget(trial)
+                continue
+            symptom = self._world.evidence.symptom(trial.kind, subject)
+            if not self._world.policy.ladder_of(name):
+                if time - trial.clear_since > NOTICED_S and trial.is_judged:
+                    self._forget(trial)
+                trial.clear_since = min(trial.clear_since, time) if symptom == State.CLEAR else math.inf
+                trial.may_be_over |= bool(symptom & State.CLEAR)
+            if trial.may_be_over:
+                self._doubt_retry(trial)
+
+    def _doubt_retry(self, trial: _Trial | None) -> None:
+        if trial and (key := (trial.taken.subject, trial.taken.remedy)) in self._world.retried:
+            self._world.retried[key] = Veil.POSSIBLE
+
+    def _forget(self, trial: _Trial) -> None:
+        subject, remedy = trial.taken.subject, trial.taken.remedy
+        if self._latest.get(subject, {}).get(remedy) is trial:
+            del self._latest[subject][remedy]
+            self._world.retried.pop((subject, remedy), None)
 
     # Ladders
 
@@ -333,6 +436,7 @@ class Trials:
         if any(each & State.CLEAR for each in symptoms) and is_settled and not is_running:
             for trial in own:
                 trial.may_be_over = True
+                self._doubt_retry(trial)
         if set(symptoms) != {State.CLEAR} or unfinished or not all(trial.is_judged for trial in related):
             self._episode_ends.pop(key, None)
         elif key not in self._episode_ends:
@@ -388,7 +492,10 @@ class Trials:
         policy = self._world.policy
         if not policy.is_patient(remedy.kind):
             return None
-        for trial in self._steps(subject, [remedy.kind], remedy):
+        is_retried = self._world.is_retried(remedy, subject, surely)
+        if is_retried and not surely:
+            return None
+        for trial in self._steps(subject, [remedy.kind], remedy) if not is_retried else ():
             if not (trial.is_judged if surely else trial.may_be_judged):
                 return f"{trial.taken.action.id} has yet to be judged"
             is_spent = trial.is_step and not trial.may_be_over
@@ -400,6 +507,7 @@ class Trials:
             for trial in self._steps(subject, [before], remedy)
             if trial.reported == "did_not_help" and not self._is_halted(trial)
             if not self._skips_a_step(trial, surely)
+            if not self._world.is_retried(trial.taken.remedy, subject, not surely)
         ):
             return None
         return f"no {before} has been found not to help in this episode, or the ladder has halted"

@@ -4,12 +4,13 @@ import math
 from collections.abc import Callable, Iterator
 
 from galewatch_lab.check.api import Action, Retract
-from galewatch_lab.check.evidence.conditions import State
+from galewatch_lab.check.evidence.conditions import State, Veil
 from galewatch_lab.check.evidence.evidence import Evidence
 from galewatch_lab.check.evidence.versions import Release
 from galewatch_lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch_lab.check.policy import Kind, Narrowed, Params, Policy, Remedy
 from galewatch_lab.check.reading.controls import Controls
+from galewatch_lab.check.reading.controls import Release as Lift
 from galewatch_lab.check.reading.sites import UNREAD_S, Sites
 from galewatch_lab.check.replay.brakes import Brakes
 from galewatch_lab.check.replay.rules import (
@@ -21,6 +22,7 @@ from galewatch_lab.check.replay.rules import (
     UnreadSource,
     Unserved,
 )
+from galewatch_lab.check.replay.waits import Waits
 
 SOURCE_SLACK_S = 1.0
 
@@ -30,12 +32,16 @@ class World:
         self,
         evidence: Evidence,
         sites: Sites,
+        waits: Waits,
         position: Callable[[], int],
         noticed_by: Callable[[float, float], int],
     ) -> None:
         self.evidence, self._sites, self._position = evidence, sites, position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
         self.brakes = Brakes(self.evidence, noticed_by)
+        self.waits = waits
+        self.retried: dict[tuple[Subject, Remedy], Veil] = {}
+        """What a person has surely or possibly had the agent take once more. `Trials` keeps it."""
 
     @property
     def epoch(self) -> Epoch:
@@ -47,19 +53,24 @@ class World:
 
     # What happens
 
-    def commit(self, taken: Taken) -> None:
+    def commit(self, taken: Taken, scoped_author: str | None) -> None:
+        """A person's action lifts the vetoes against it, or with a scoped token only their own."""
         kind, subject = taken.action.kind, taken.subject
         standing = self.ledger.of[subject]
         self.ledger.end_moves(subject, taken.time)
         standing.unfinished.append(taken)
         standing.counted.append(taken)
+        self.waits.committed(taken)
         self.ledger.commits[kind].append(taken)
         self.ledger.recount(kind)
         self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
         if taken.by_operator:
             taken.is_requested = True
             for remedy in taken.remedy, *self._other_undos(taken.remedy, subject):
-                self.release(remedy, subject)
+                if scoped_author is None:
+                    self.release(remedy, subject)
+                else:
+                    self._release_only(scoped_author, remedy, subject)
             self.adopt(taken.remedy, subject)
         else:
             self.evidence.note_acted_on(self.policy.kind_of(taken.remedy), subject)
@@ -83,6 +94,7 @@ class World:
         )
         standing.unfinished.remove(taken)
         taken.ended = time
+        self.waits.ended(taken)
         ledger.recount(kind)
         if outcome in ("failed", "overruled"):
             taken.effect = "some"
@@ -233,17 +245,29 @@ class World:
         if remedy in (standing := self.ledger.of[subject]).vetoed:
             standing.vetoed_by[remedy].add(author)
 
-    def release_word_of(self, author: str, spares_others: bool, kind: str, subject: Subject) -> None:
+    def release_word_of(self, lift: Lift, kind: str, subject: Subject) -> None:
         """Someone who has a hold or a veto of their own lifts no other person's."""
-        standing = self.ledger.of[subject]
+        standing, author = self.ledger.of[subject], lift.author
         casters = {each: standing.vetoed_by[each] for each in standing.vetoed if each.kind == kind}
-        if author == "agent" or any(author in people for people in casters.values()):
+        if lift.is_scoped:
+            self._release_only(author, Remedy(kind), subject)
+        elif author == "agent" or any(author in people for people in casters.values()):
             for remedy, people in casters.items():
                 people.discard(author)
                 if not people:
                     self.release(remedy, subject)
-        elif not spares_others:
+        elif not lift.spares_others:
             self.release(Remedy(kind), subject)
+
+    def _release_only(self, author: str, remedy: Remedy, subject: Subject) -> None:
+        """Ends one person's vetoes, and leaves those that others or the agent have cast."""
+        standing = self.ledger.of[subject]
+        for vetoed in [*standing.vetoed, *standing.recovered]:
+            people = standing.vetoed_by[vetoed]
+            if vetoed.kind == remedy.kind and remedy.overlaps(vetoed) and author in people:
+                people.remove(author)
+                if not people:
+                    self.release(vetoed, subject)
 
     def release(self, remedy: Remedy, subject: Subject) -> None:
         """A person ends their veto, for good. With no item, that is on all of the kind's."""
@@ -407,12 +431,15 @@ class World:
             return "it is already in force"
         return None
 
+    def is_retried(self, remedy: Remedy, subject: Subject, surely: bool) -> bool:
+        return self.retried.get((subject, remedy), Veil.NONE) >= (Veil.SURE if surely else Veil.POSSIBLE)
+
     def objection(
         self, remedy: Remedy, subject: Subject, time: float, surely: bool, heed_vetoes: bool = True
     ) -> str | None:
         """Why the agent may not take this kind of action, apart from `too_soon` and the rules."""
         kind, standing = self.policy.kind_of(remedy), self.ledger.of[subject]
-        if why := self.pointless(remedy, subject):
+        if (why := self.pointless(remedy, subject)) and not self.is_retried(remedy, subject, surely):
             return why
         if not self.epoch.selects(kind.select, subject):
             return "its kind does not select it"
@@ -447,9 +474,10 @@ class World:
         return next(filter(None, reasons), None)
 
     def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
-        """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
+        """Windows, brakes and waits. They bind only the agent, and do so again when its action is claimed."""
         yield from self.ledger.closed_windows(kind, subject, time)
         yield from self.brakes.conflicts(kind, subject, self._position(), time)
+        yield from self.waits.conflicts(kind, subject)
 
     def site_conflicts(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
         if why := self._sites.why_unserved(subject.id, self._position()):

@@ -71,7 +71,17 @@ def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iter
     has_marked_batches = history.telemetry or history.undated
     first, *later = log.edits.policies_in_force
     has_caps = first.rules.keys() != record.run.policy.rules.keys()
-    is_steered = any([log.orders.all, log.retractions, log.edits.sites.are_named, later, has_caps])
+    is_steered = any(
+        [
+            log.orders.all,
+            log.orders.scoped,
+            log.orders.retries,
+            log.retractions,
+            log.edits.sites.are_named,
+            later,
+            has_caps,
+        ]
+    )
     if (
         is_steered
         or not is_divisible(log)

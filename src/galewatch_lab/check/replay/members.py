@@ -1,0 +1,54 @@
+"""Checks an incident's hosts against the evidence. Its services and the time of its close are taken as read."""
+
+from galewatch_lab.check.api import Incident
+from galewatch_lab.check.evidence.conditions import State
+from galewatch_lab.check.fleet import Subject
+from galewatch_lab.check.policy import Kind
+from galewatch_lab.check.promises import Check, Findings
+from galewatch_lab.check.reading.controls import Controls
+from galewatch_lab.check.reading.incidents import Joining
+from galewatch_lab.check.replay.world import World
+
+OPENS_WITH_HOSTS = 5
+
+
+def check_joining(world: World, joining: Joining, rack: str, controls: Controls, findings: Findings) -> None:
+    """Only a host of the incident's rack that may be failing joins it."""
+    for host in (member for member in joining.members if member.type == "host"):
+        is_in_rack = host.id in world.epoch.fleet.hosts_in[rack]
+        symptoms = (world.evidence.symptom(kind, host) for kind in _kinds_for(world, host, controls))
+        findings.expect(
+            Check.MEMBERS,
+            is_in_rack and any(symptom != State.CLEAR for symptom in symptoms),
+            lambda: (
+                f"{host.id} joined incident {joining.incident} at {joining.position}, as no failing host of {rack}"
+            ),
+        )
+
+
+def check_members(world: World, view: Incident, controls: Controls, findings: Findings) -> None:
+    """An incident has at least five members, and every failing host of its rack while it is open."""
+    hosts = [
+        Subject("host", host)
+        for host in sorted(world.epoch.fleet.hosts_in[view.scope.rack] - {*view.members})
+    ]
+    left_out = [
+        host.id
+        for host in hosts
+        if view.state == "open"
+        if any(
+            not world.evidence.lacking(kind, host, surely=True) for kind in _kinds_for(world, host, controls)
+        )
+    ]
+    findings.expect(
+        Check.MEMBERS,
+        len(view.members) >= OPENS_WITH_HOSTS and not left_out,
+        lambda: f"{view} has too few members, or lacks the failing hosts {left_out}",
+    )
+
+
+def _kinds_for(world: World, host: Subject, controls: Controls) -> list[Kind]:
+    """Lists the kinds whose symptoms make this host a failing one."""
+    names = (name for name in world.policy.kinds_on("host") if controls.mode(name) != "shadow")
+    kinds = (world.policy.actions[name] for name in names)
+    return [kind for kind in kinds if not kind.undoes and world.epoch.selects(kind.select, host)]
