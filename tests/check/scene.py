@@ -20,6 +20,7 @@ from galewatch_lab.check.api import (
 )
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import REFERENCE, Threshold
+from galewatch_lab.check.reading.controls import as_sent
 from galewatch_lab.check.record import (
     ActionRead,
     Answer,
@@ -189,7 +190,13 @@ class Scene:
         fields = msgspec.to_builtins(order)
         self.append(fields.pop("type"), **fields)
         self.seen.append(
-            OrderSent("n1", self.time - 0.002, self.time + 0.002, 200, replace(order, author=""))
+            OrderSent(
+                "n1",
+                self.time - 0.002,
+                self.time + 0.002,
+                200,
+                as_sent(order) if order.scope else replace(order, author=""),
+            )
         )
 
     def configure(self, **change):

@@ -141,3 +141,14 @@ def test_a_fault_from_a_wait_that_may_have_ended_does_not_surely_hide_a_later_wa
     report(0, Veil.POSSIBLE)
     report(0, Veil.SURE)
     assert fold.possible == State.UNKNOWN | State.CLEAR
+
+
+@pytest.mark.parametrize("wait_at_first", [Veil.SURE, Veil.POSSIBLE])
+def test_a_fault_that_lasts_into_a_sure_wait_hides_its_recovery(wait_at_first):
+    happened = []
+    fold = Fold(REFERENCE.conditions["host_faulty"], happened)
+    for value, behind in [(20, wait_at_first)] * 3 + [(20, Veil.POSSIBLE)] + [(0, Veil.SURE)] * 3:
+        happened.append(Happened(len(happened), len(happened) + 1, value=value))
+        fold.refold(len(happened) - 1)
+        fold.follow_wait(behind, len(happened))
+    assert (fold.state, fold.possible) == (State.CLEAR, State.UNKNOWN)

@@ -53,6 +53,8 @@ from galewatch_lab.check.record import (
     Telemetry,
 )
 from tests.check.scene import INVENTORY, MACHINES, Scene, edited, threshold
+from tests.check.test_retries_and_incidents import read as read_incident
+from tests.check.test_waits import WAITING
 
 CASES = []
 BACK = {"from": "v2", "to": "v1"}
@@ -2140,6 +2142,24 @@ def showed_only_the_newest_of_two_stops(scene):
 def a_deploy_is_excused_by_another_sites_outage(scene):
     scene.append("setting", name="site.east", value="{}")
     scene.decide("rollback_deploy", "web", outcome="no_action", cause=Culprit("fleet", "east"))
+
+
+@breaks(Check.IN_SCOPE, "outside")
+def a_hold_on_another_teams_host_is_taken(scene):
+    scene.order(Hold("host", "h0", True, author="ada", scope=(("team=pay",),)))
+
+
+@breaks(Check.MEMBERS, "too few")
+def one_host_makes_an_incident(scene):
+    read_incident(scene, ["h0"])
+
+
+@breaks(Check.WAIT_PAGES)
+def a_long_wait_pages_nobody(scene):
+    scene.configure(policy=WAITING)
+    scene.fail("h0")
+    scene.wait(30)
+    unpaged(scene)
 
 
 def test_the_undoctored_run_passes():

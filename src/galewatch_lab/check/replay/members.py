@@ -1,4 +1,4 @@
-"""Checks an incident's hosts against the evidence. Its services and the time of its close are taken as read."""
+"""Checks an incident's hosts against the evidence. Its services and its close are taken as read."""
 
 from galewatch_lab.check.api import Incident
 from galewatch_lab.check.evidence.conditions import State
@@ -16,13 +16,11 @@ def check_joining(world: World, joining: Joining, rack: str, controls: Controls,
     """Only a host of the incident's rack that may be failing joins it."""
     for host in (member for member in joining.members if member.type == "host"):
         is_in_rack = host.id in world.epoch.fleet.hosts_in[rack]
-        symptoms = (world.evidence.symptom(kind, host) for kind in _kinds_for(world, host, controls))
         findings.expect(
             Check.MEMBERS,
-            is_in_rack and any(symptom != State.CLEAR for symptom in symptoms),
-            lambda: (
-                f"{host.id} joined incident {joining.incident} at {joining.position}, as no failing host of {rack}"
-            ),
+            is_in_rack
+            and any(_may_be_failing(world, kind, host) for kind in _kinds_for(world, host, controls)),
+            lambda: f"{host.id} is no failing host of {rack}, and is in {joining}",
         )
 
 
@@ -45,6 +43,13 @@ def check_members(world: World, view: Incident, controls: Controls, findings: Fi
         len(view.members) >= OPENS_WITH_HOSTS and not left_out,
         lambda: f"{view} has too few members, or lacks the failing hosts {left_out}",
     )
+
+
+def _may_be_failing(world: World, kind: Kind, host: Subject) -> bool:
+    """A host that has fired goes on failing while its symptom is unknown."""
+    evidence, symptom = world.evidence, world.evidence.symptom(kind, host)
+    has_fired = evidence.has_ailed(kind, host) or evidence.departures(kind, host)
+    return bool(symptom & State.FIRING or (symptom & State.UNKNOWN and has_fired))
 
 
 def _kinds_for(world: World, host: Subject, controls: Controls) -> list[Kind]:

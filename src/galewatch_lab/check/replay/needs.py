@@ -57,7 +57,7 @@ class _Case:
     limited_since: float | None = None
     """From when only rules that page have blocked it."""
     waiting: tuple[str, float, float] | None = None
-    """The `wait_for` rule that alone blocks it, that rule's last change at its site, and when a page is due."""
+    """The `wait_for` rule that alone blocks it, its last change at the site, and when a page is due."""
     failing: tuple[Release, int] | None = None
     """For a rollback: the fresh deploy whose instances mostly fire, and from which position."""
     answered: str | None = None

@@ -350,7 +350,10 @@ class Trials:
             self._world.retried[key] = max(veil, self._world.retried.get(key, Veil.NONE))
 
     def _has_halted(self, trial: _Trial, prefix: int) -> Veil:
-        """Says whether it is the last step that was taken, and had failed or not helped by the prefix."""
+        """Says whether it is the last step that was taken, and had failed or not helped by the prefix.
+
+        A kind that is no step of a ladder is retried only if it failed.
+        """
         world, taken = self._world, trial.taken
         steps = world.policy.ladder_of(taken.action.kind)
         later = [
@@ -362,7 +365,7 @@ class Trials:
             any(each.taken.remedy.item == taken.remedy.item for each in later)
             or world.ledger.of[taken.subject].unfinished
             or trial.may_be_judged_from > prefix
-            or (trial.is_done and trial.reported != "did_not_help")
+            or (trial.is_done and not (steps and trial.reported == "did_not_help"))
         ):
             return Veil.NONE
         is_sure = (

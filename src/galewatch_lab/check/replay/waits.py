@@ -68,7 +68,7 @@ class Waits:
                 yield Conflict(name, rule, why, not self._is_well(rule, site, since, surely=False))
 
     def _is_well(self, rule: WaitFor, site: str, since: float, surely: bool) -> bool:
-        """Says whether each member has a live series, and the newest samples of all those are a healthy run."""
+        """Says whether each member has a live series, and all of those end in a healthy run."""
         policy = self._evidence.epoch.policy
         for member in policy.members(rule.condition):
             condition = policy.conditions[member].for_labels(labels_of_site(site))
