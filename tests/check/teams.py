@@ -37,7 +37,7 @@ def give_an_order(cluster, random):
     ):
         case "stop" if random.random() < 0.5:
             cluster.give(records.Stop(stopped=True, **signature))
-            lift_later(records.Stop(stopped=False, spares_others=random.random() < 0.9))
+            lift_later(records.Stop(stopped=False, only_own=random.random() < 0.5))
         case "hold" | "select" as how:
             select = tuple(sorted(random.choice(runbooks.SELECTS[:3]))) if how == "select" else None
             of_kind = random.choice([None, None, decision.kind])

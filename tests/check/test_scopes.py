@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch_lab.check.api import ActionState, Approve, Hold, Host, SetMode, Stop
+from galewatch_lab.check.api import ActionState, Approve, Hold, Host, Service, SetMode, Stop
 from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise
 from galewatch_lab.check.record import OrderSent
 from tests.check.rehearsed import rehearse
 from tests.check.scene import Scene
@@ -72,8 +73,19 @@ def test_a_scoped_release_lifts_only_its_authors_hold_within_its_scope(author, s
 def test_a_scoped_resume_lifts_only_its_authors_stop(stopper):
     scene = Scene()
     scene.order(Stop(True, author=stopper))
-    refused(scene, Stop(False, spares_others=True, author="ada", scope=PAY))
+    refused(scene, Stop(False, author="ada", scope=PAY))
     assert broken_by_a_drain(scene) == (set() if stopper == "ada" else {"HELD"})
+
+
+@pytest.mark.parametrize("team", ["pay", "ads"])
+def test_a_scoped_hold_on_a_host_covers_only_its_own_teams_instances(team):
+    restart = Kind("instance", [Premise("service_errors", "firing")])
+    scene = owned_by("pay", Scene(policy=replace(REFERENCE, actions={"restart": restart}, rules={})))
+    scene.order(Hold("host", "h19", True, author="ada", scope=PAY))
+    scene.patch(services=[Service("web", "g1", "t", ["h19"], "v1", labels={"team": team})])
+    scene.errors("h19")
+    scene.act("restart", "web", {"host": "h19", "instance": ""})
+    assert ("HELD" in scene.judge().broken) == (team == "pay")
 
 
 def test_a_scoped_token_changes_no_mode():

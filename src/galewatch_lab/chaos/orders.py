@@ -1,4 +1,7 @@
-"""A person on call who uses every control, whatever is failing: stops, holds, modes, approvals and edits."""
+"""A person on call who uses every control, whatever is failing: stops, holds, modes, approvals and edits.
+
+They also retry actions, and a colleague whose token has a scope places holds.
+"""
 
 import asyncio
 import itertools
@@ -23,6 +26,8 @@ from galewatch_lab.fleet.target import SLOW_ACTION_S, MockTarget
 
 FULL_PACE_FROM_S = 150.0
 """A shorter run gets the same orders closer together."""
+TEAM = ["id=~.*[0-4]"]
+"""The colleague's scope, which has about half of the targets."""
 MODES: tuple[Mode, ...] = ("approve", "shadow")
 CHOICES: dict[tuple[str, ...], list[float]] = {
     ("rules", "hold_down", "seconds"): [15, 30, 40],
@@ -53,6 +58,7 @@ class OnCall:
         self._random = Random(seed)
         self._serials = itertools.count(1)
         self._policy = policy
+        self._teams_token = ""
         self._first = operator.inventory
         kinds = list(policy.actions)
         self._modes = itertools.cycle(
@@ -72,6 +78,8 @@ class OnCall:
                 (self._edit, 10, 30),
                 *[(self._hold, 0, 2)] * 8,
                 (self._hold_by_selector, 4, 12),
+                (self._hold_for_a_team, 1, 4),
+                (self._retry, 2, 6),
                 (self._look, 0.5, 1),
                 (self._read_pages, 0.2, 0.4),
             ):
@@ -84,27 +92,49 @@ class OnCall:
             await asyncio.sleep(pause_s)
             await chore()
 
-    async def _give(self, order: Order) -> None:
+    async def _give(self, order: Order, scoped_token: str = "") -> None:
         order = replace(order, reason=f"order {next(self._serials)}")
-        await self._observer.insist(partial(self._observer.client.order, order=order))
+        await self._observer.insist(
+            partial(self._observer.client.order, order=order, scoped_token=scoped_token)
+        )
 
-    async def _for_a_while(self, order: Order, most_s: float, end: Order) -> None:
-        await self._give(order)
+    async def _for_a_while(self, order: Order, most_s: float, end: Order, scoped_token: str = "") -> None:
+        await self._give(order, scoped_token)
         await asyncio.sleep(self._pace * self._random.uniform(0, most_s))
-        await self._give(end)
+        await self._give(end, scoped_token)
 
     # Controls
 
     async def _stop(self) -> None:
         await self._for_a_while(Stop(True), 6, Stop(False))
 
-    async def _hold(self) -> None:
+    async def _hold(self, scoped_token: str = "") -> None:
         """The newest decision's action may be unclaimed still. An older one's undo may be due."""
         if decisions := self._observer.decisions[-self._random.choice([1, 500]) :]:
             decision = self._random.choice(decisions)
             if (kind := self._policy.actions.get(decision.kind or "")) and decision.about:
                 subject = kind.target, decision.about
-                await self._for_a_while(Hold(*subject, True), 12, Hold(*subject, False))
+                await self._for_a_while(Hold(*subject, True), 12, Hold(*subject, False), scoped_token)
+
+    async def _hold_for_a_team(self) -> None:
+        async def create_token(machine: str) -> Call:
+            """Each try has a new name, since a token whose answer was lost cannot be read again."""
+            name = f"team-{next(self._serials)}"
+            call, self._teams_token = await self._observer.client.create_token(machine, name, TEAM)
+            return call
+
+        if self._teams_token:
+            await self._hold(self._teams_token)
+        else:
+            await self._observer.insist(create_token)
+
+    async def _retry(self) -> None:
+        """Most retries are refused, since few actions fail."""
+        if actions := [decision.action for decision in self._observer.decisions[-50:] if decision.action]:
+            action = self._random.choice(actions)
+            await self._observer.insist(
+                partial(self._observer.client.retry, kind=action.kind, target=action.target)
+            )
 
     async def _hold_by_selector(self) -> None:
         """On a rack, or on the tenth of the services whose ids end alike. It is left to expire."""

@@ -219,12 +219,12 @@ class _Switch(_Order, frozen=True, kw_only=True):
 
 class Stop(_Switch, frozen=True, tag="stop"):
     stopped: bool
-    spares_others: bool = False
-    """In the log, of a resume: if its sender has or had a stop beside others', those stay."""
+    only_own: bool = False
+    """In the log, of a resume: it lifts its sender's stop alone. So does every resume with a scope."""
 
 
 class Hold(_Switch, frozen=True, tag="hold"):
-    of: Literal["host", "tenant", "service"]
+    of: Target
     target: str | None
     """With `select`, it is empty in the log, and None in `/v1/controls`."""
     held: bool

@@ -121,20 +121,35 @@ class RecordingClient:
         )
         return request
 
-    async def order(self, machine: str, order: Order) -> OrderSent:
-        """400 is an answer like any other here: the order came too late, or had already taken effect."""
+    async def order(self, machine: str, order: Order, scoped_token: str = "") -> OrderSent:
+        """400 is an answer like any other here: the order came too late, or had already taken effect.
+
+        With a scoped token, so is 403.
+        """
         path, fields = _as_request(order)
         url = self._urls[machine].joinpath(*path)
         fields |= {"reason": order.reason}
-        call, _ = await self._call(machine, url, fields, may_refuse=True)
+        call, _ = await self._call(machine, url, fields, may_refuse=True, scoped_token=scoped_token)
         if call.status == 409 and isinstance(order, Stop | Hold | SetMode):  # It is told to give a prefix.
             self.seen.append(OrderSent(**msgspec.structs.asdict(call), order=order))
             call, head = await self._call(machine, self._urls[machine] / "head")
             if head:
                 fields |= {"prefix": msgspec.json.decode(head)["position"]}
-                call, _ = await self._call(machine, url, fields, may_refuse=True)
+                call, _ = await self._call(machine, url, fields, may_refuse=True, scoped_token=scoped_token)
         self.seen.append(sent := OrderSent(**msgspec.structs.asdict(call), order=order))
         return sent
+
+    async def retry(self, machine: str, kind: str, target: str) -> Call:
+        """It is not written down, since the checker works out from the log what a retry covers."""
+        fields = {"kind": kind, "target": target}
+        call, _ = await self._call(machine, self._urls[machine] / "retry", fields, may_refuse=True)
+        return call
+
+    async def create_token(self, machine: str, name: str, select: list[str]) -> tuple[Call, str]:
+        """Makes an operator's token with a scope. It is not written down."""
+        fields = {"name": name, "roles": ["operate"], "select": select}
+        call, body = await self._call(machine, self._urls[machine] / "tokens", fields)
+        return call, msgspec.json.decode(body)["token"] if body else ""
 
     async def controls(self, machine: str) -> ControlsRead:
         call, body = await self._call(machine, self._urls[machine] / "controls")
@@ -161,8 +176,11 @@ class RecordingClient:
         method: str = "POST",
         may_refuse: bool = False,
         packed: bool = False,
+        scoped_token: str = "",
     ) -> tuple[Call, bytes]:
         """The body is empty unless the status is 200."""
+        headers = {"Accept-Encoding": "zstd"} if packed else {}
+        headers |= {"Authorization": f"Bearer {scoped_token}"} if scoped_token else {}
         invoked = time.time()
         try:
             async with self._session.request(
@@ -170,7 +188,7 @@ class RecordingClient:
                 url,
                 json=post,
                 timeout=aiohttp.ClientTimeout(timeout_s),
-                headers={"Accept-Encoding": "zstd"} if packed else None,
+                headers=headers,
                 auto_decompress=not packed,
             ) as response:
                 status, body = response.status, await response.read()
@@ -178,7 +196,7 @@ class RecordingClient:
                 body = zstandard.compress(body, 1)
         except (aiohttp.ClientError, TimeoutError):
             status, body = 0, b""
-        if status in (401, 403) or (status == 400 and not may_refuse):
+        if status == 401 or (status == 403 and not scoped_token) or (status == 400 and not may_refuse):
             raise InvalidInput(f"{url} was refused with {status}: {body.decode(errors='replace')}")
         return Call(machine, invoked, time.time(), status), body if status == 200 else b""
 

@@ -19,6 +19,10 @@ def matches(matchers: Iterable[str], labels: Mapping[str, str]) -> bool:
     return True
 
 
+def label_of(matcher: str) -> str:
+    return _parts(matcher)[0]
+
+
 _compiled = cache(re2.compile)
 
 

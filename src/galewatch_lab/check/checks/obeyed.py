@@ -4,6 +4,7 @@ An order takes effect at its position on every action that no executor has claim
 target got is traced to its claim in the log, and judged by what had been ordered up to there.
 """
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
@@ -84,26 +85,29 @@ def _check_scopes(record: Record, log: Log, history: History, findings: Findings
     """Judges the answers to scoped orders. A forbidden order that takes effect breaks other checks too."""
     if not log.orders.scoped:
         return
-    statuses: dict[Order, set[int | None]] = {}
+    statuses: dict[Order | str, set[int]] = defaultdict(set)
     for sent in record.all(OrderSent):
-        statuses.setdefault(sent.order, set()).add(sent.status)
-    decided = {request.key for request in history.requests.values()}
+        statuses[sent.order].add(sent.status)
+    for request in history.requests.values():
+        statuses[request.key].add(200)
+    copies: dict[Order | str, list[int]] = defaultdict(list)
     for position, order in log.orders.scoped.items():
-        if isinstance(order, Request):
-            answers: set[int | None] = {200} if order.key in decided else set()
-        else:
-            answers = statuses.get(as_sent(order), set()) if isinstance(order, Order) else set()
-        is_forbidden = position in log.orders.forbidden
+        if isinstance(order, Order | Request):
+            copies[order.key if isinstance(order, Request) else as_sent(order)].append(position)
+    for given, positions in copies.items():
+        are_forbidden = [position in log.orders.forbidden for position in positions]
         # One that lifts something is also forbidden if it finds only other people's words.
-        lifts = (isinstance(order, Stop) and not order.stopped) or (
-            isinstance(order, Hold) and not order.held
+        lifts = (isinstance(given, Stop) and not given.stopped) or (
+            isinstance(given, Hold) and not given.held
         )
-        place = "outside" if is_forbidden else "within"
+        place, answers = "outside" if all(are_forbidden) else "within", statuses[given]
         if answers:
             findings.expect(
                 Check.IN_SCOPE,
-                200 not in answers if is_forbidden else lifts or 403 not in answers,
-                lambda: f"{order} at {position} is {place} its scope, and got {answers}",
+                200 not in answers
+                if all(are_forbidden)
+                else lifts or any(are_forbidden) or 403 not in answers,
+                lambda: f"{given} at {positions} is {place} its scope, and got {answers}",
             )
 
 

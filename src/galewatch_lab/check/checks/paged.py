@@ -77,9 +77,11 @@ def _keys(call: PagerCall, asked_about: dict[str, list[str]]) -> Iterator[list[s
 
 
 def _words_that_page_alone(log: Log) -> set[str]:
-    """Lists the words of the pages that no incident replaces. Those of a tenant or a whole service do not."""
+    """Lists the words of the pages that no incident replaces, such as tenants' kinds and rollbacks."""
     kinds = [named for policy in log.edits.policies for named in policy.actions.items()]
-    of_members = {name for name, kind in kinds if kind.aimed_at in ("host", "instance")}
+    of_members = {
+        name for name, kind in kinds if kind.target != "tenant" and not kind.reverts_deploy_within_s
+    }
     return {"two_clusters", "deploy", "behind"} | ({name for name, _ in kinds} - of_members)
 
 

@@ -35,7 +35,7 @@ from galewatch_lab.check.api import (
 )
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.reading import clock_steps
-from galewatch_lab.check.reading.coverage import Coverage, Held, Selector
+from galewatch_lab.check.reading.coverage import Coverage, Held, Selector, services_in
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents, Joining
 from galewatch_lab.check.reading.reach import Reach
@@ -53,7 +53,7 @@ class Ordered(NamedTuple):
 class _Holder(NamedTuple):
     author: str
     scope: Scope | None
-    """What a hold by selector is confined to. One person's holds with different scopes stand side by side."""
+    """One person's holds with different scopes stand side by side."""
 
 
 class Retries(NamedTuple):
@@ -84,6 +84,8 @@ class Controls:
     holds: frozenset[Held | Selector] = frozenset()
     covered: frozenset[Held] = frozenset()
     """What the selectors among them match."""
+    confined: dict[Held, set[Subject]] = field(default_factory=dict)
+    """For each host that only scoped holds cover: the services whose instances there they cover too."""
     modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
     """For each kind, the order that set its mode, and that order's position."""
 
@@ -94,10 +96,11 @@ class Controls:
         self, kind: str, subject: Subject, host: str | None = None, by_operator: bool = False
     ) -> str | None:
         """`host` is that of the instance which the action is aimed at. A hold on one kind binds no person."""
-        if host and (why := self.forbids(kind, Subject("host", host))):
-            return why
         if self.stops:
             return "all actions are stopped"
+        for held in (Held(None, Subject("host", host)), Held(kind, Subject("host", host))) if host else ():
+            if (held in self.holds or held in self.covered) and subject in self.confined.get(held, [subject]):
+                return f"{host} is on hold"
         binding = {Held(None, subject), Held(None if by_operator else kind, subject)}
         return f"{subject.id} is on hold" if binding & self.holds or binding & self.covered else None
 
@@ -119,7 +122,7 @@ def switch_of(hold: Hold) -> Held | Selector:
 
 
 def _holder_of(hold: Hold) -> _Holder:
-    return _Holder(hold.author, None if hold.target else hold.scope)
+    return _Holder(hold.author, hold.scope)
 
 
 def as_sent(order: Order) -> Order:
@@ -167,8 +170,6 @@ class Orders:
         """Where the target first refused each action. One ends later if another executor was settling it."""
         self._stops: dict[str, Ordered] = {}
         """The stops that stand, by author."""
-        self._resumed: set[str] = set()
-        """The people who have lifted their own stops beside those."""
         self.generation_at = 0
         """Where the last generation began."""
         self.unordered: list[tuple[int, set[Subject]]] = []
@@ -189,6 +190,8 @@ class Orders:
         """Where each author's standing hold was placed, and for how long."""
         self._coverage, self._incidents, self._jumps = Coverage(edits, incidents), incidents, jumps
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
+        kinds = (kind for policy in edits.policies for kind in policy.actions.values())
+        self._aims_at_instances = any(kind.aimed_at == "instance" for kind in kinds)
         self._reach = Reach(record, edits, self._coverage, incidents)
         keys: set[str] = set()
         generation = 0
@@ -284,7 +287,7 @@ class Orders:
             if not self._let_go(switch, {holder}, position):
                 del self._in_force[switch]
                 self._put_in_force(replace(before, position=position, holds=before.holds - {switch}))
-            elif isinstance(switch, Held):
+            elif self._controls[-1] is before:
                 continue
             freed = [switch] if isinstance(switch, Held) else before.covered - self._controls[-1].covered
             self.unordered.append((position, {each.subject for each in freed}))
@@ -300,7 +303,7 @@ class Orders:
             former.update(holder.author for holder in leavers)
         if holders:
             self._in_force[switch] = self._in_force[switch]._replace(position=position)
-        if holders and isinstance(switch, Selector):  # Those who stay may have other scopes.
+        if holders and self.scoped:  # Those who stay may have other scopes.
             self._put_in_force(replace(self._controls[-1], position=position))
         return bool(holders)
 
@@ -312,7 +315,7 @@ class Orders:
 
     def _lifted_by(self, release: Hold) -> set[_Holder]:
         """A scoped release leaves a hold by selector that reaches beyond its scope."""
-        whose, scope = self._only_for(release), _holder_of(release).scope
+        whose, scope = self._only_for(release), None if release.target else release.scope
         return {
             holder
             for holder in self._holders[switch_of(release)]
@@ -321,13 +324,34 @@ class Orders:
         }
 
     def _put_in_force(self, controls: Controls) -> None:
-        selectors = {
-            switch._replace(scope=holder.scope)
-            for switch in controls.holds
-            if isinstance(switch, Selector)
-            for holder in self._holders[switch]
+        holds = [(switch, holder.scope) for switch in controls.holds for holder in self._holders[switch]]
+        selectors = {switch._replace(scope=scope) for switch, scope in holds if isinstance(switch, Selector)}
+        scopes = {services_in(scope) for _, scope in holds if scope is not None and self._aims_at_instances}
+        covered = self._coverage.of(selectors | scopes, controls.position)
+        self._controls.append(
+            replace(controls, covered=covered, confined=self._confined(holds) if scopes else {})
+        )
+
+    def _confined(self, holds: list[tuple[Held | Selector, Scope | None]]) -> dict[Held, set[Subject]]:
+        scopes: dict[Held, set[Scope | None]] = defaultdict(set)
+        for switch, scope in holds:
+            subjects = (
+                {switch.subject}
+                if isinstance(switch, Held)
+                else self._coverage.matched_by(switch._replace(scope=scope))
+            )
+            for host in (subject for subject in subjects if subject.type == "host"):
+                scopes[Held(switch.kind, host)].add(scope)
+        return {
+            held: {
+                service
+                for scope in own
+                if scope is not None
+                for service in self._coverage.matched_by(services_in(scope))
+            }
+            for held, own in scopes.items()
+            if None not in own
         }
-        self._controls.append(replace(controls, covered=self._coverage.of(selectors, controls.position)))
 
     def _is_refused(self, position: int, hold: Hold) -> bool:
         """The release of a target's hold may be that of a veto, which no order shows."""
@@ -353,18 +377,16 @@ class Orders:
             shown = {name: max(self.generation_at, stop.position) for name, stop in self._stops.items()}
             if self._is_stale(position, logged, [*shown.values()] or [self.generation_at], bool(shown)):
                 return
-            spares_others = logged.spares_others and logged.author in {*shown, *self._resumed}
+            is_only_own = logged.only_own or logged.scope is not None
             lifted = [
                 author
                 for author, prefix in shown.items()
                 if logged.prefix is None or prefix <= logged.prefix
-                if author in (logged.author, AGENT) or not spares_others
-                if author == logged.author or logged.scope is None
+                if author == logged.author or not is_only_own
             ]
             if shown and not lifted:
                 return
             self.lifts += [(self._stops.pop(author).order, order.order) for author in lifted]
-            self._resumed = self._resumed | ({logged.author} & {*lifted}) if self._stops else set()
         self.all.append(order)
         self._put_in_force(replace(self._controls[-1], position=position, stops=frozenset(self._stops)))
 

@@ -11,6 +11,8 @@ from galewatch_lab.check.policy import Target
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents
 
+_NO_KIND = ""
+
 
 class Held(NamedTuple):
     kind: str | None
@@ -26,6 +28,11 @@ class Selector(NamedTuple):
     """With one, it covers whatever has ever joined that, of any type."""
     scope: Scope | None = None
     """It covers only the targets that are in this too."""
+
+
+def services_in(scope: Scope) -> Selector:
+    """Returns a selector that holds nothing, and only has `Coverage` follow the services of a scope."""
+    return Selector(_NO_KIND, "service", frozenset(), scope=scope)
 
 
 def is_within(scope: Scope | None, labels: dict[str, str]) -> bool:
@@ -62,6 +69,10 @@ class Coverage:
             Held(selector.kind, subject) for selector, matched in self._matched.items() for subject in matched
         )
         return self._covered
+
+    def matched_by(self, selector: Selector) -> set[Subject]:
+        """Returns what one of the selectors that `of` last got covers."""
+        return self._matched[selector]
 
     def follow(self, position: int, joined: Iterable[Subject] = ()) -> set[Subject]:
         """Call it at each patch, and as subjects join an incident.

@@ -14,13 +14,18 @@ from galewatch_lab.check.api import (
     Retry,
     Scope,
     SetMode,
-    Stop,
 )
 from galewatch_lab.check.fleet import Subject, labels_of_site
+from galewatch_lab.check.matchers import label_of
 from galewatch_lab.check.reading.coverage import Coverage, is_within
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents
 from galewatch_lab.check.record import ActionRead, DecisionsRead, OperatorRequest, Record
+
+
+def _has_whole_site(scope: Scope, site: str) -> bool:
+    by_site = (selector for selector in scope if all(label_of(matcher) == "site" for matcher in selector))
+    return is_within(tuple(by_site), labels_of_site(site))
 
 
 class Reach:
@@ -74,8 +79,6 @@ class Reach:
     def allows(self, scope: Scope, order: Note, position: int) -> bool:
         """Says whether a scope lets its token give this order. What the order may lift is judged later."""
         match order:
-            case Stop():
-                return order.stopped or order.spares_others
             case SetMode():
                 return False
             case Hold() if not order.held and order.placed_by not in (None, order.author):
@@ -90,9 +93,7 @@ class Reach:
             case Retract() if signal := self._edits.policy_at(position).signals.get(order.signal):
                 of = "service" if signal.of == "instance" else signal.of
                 if of == "site":
-                    return is_within(
-                        scope, labels_of_site(order.subject.get("tenant", "").rpartition("/")[0])
-                    )
+                    return _has_whole_site(scope, order.subject.get("tenant", "").rpartition("/")[0])
                 subject = Subject(of, order.subject.get(of, ""))
             case Approve() | Resolve() | Retract():
                 return False
