@@ -64,14 +64,14 @@ def test_a_resume_lifts_only_the_stops_that_its_sender_saw(saw, broken):
 
 
 @pytest.mark.parametrize(
-    ("resumers", "broken"), [("ada", {"HELD"}), ("ada ada", {"HELD"}), ("ada bob", set()), ("cy", set())]
+    ("resumers", "broken"), [("ada", {"HELD"}), ("ada ada", {"HELD"}), ("ada bob", set()), ("cy", {"HELD"})]
 )
-def test_someone_who_has_stopped_too_resumes_only_for_themselves(resumers, broken):
+def test_a_resume_of_ones_own_stop_leaves_the_others(resumers, broken):
     scene = Scene()
     for author in "ada", "bob":
         scene.order(Stop(True, author=author))
     for author in resumers.split():
-        scene.order(Stop(False, spares_others=True, author=author, prefix=scene.head))
+        scene.order(Stop(False, only_own=True, author=author, prefix=scene.head))
     assert broken_by_a_drain(scene) == broken
 
 

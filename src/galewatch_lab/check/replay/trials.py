@@ -101,7 +101,7 @@ class Trials:
         self._of: dict[Subject, list[_Trial]] = defaultdict(list)
         self._may_be_aborted: set[Taken] = set()
         self._latest: dict[Subject, dict[Remedy, _Trial]] = defaultdict(dict)
-        """If the log has retries: the agent's last action of each kind, while its episode may last."""
+        """If the log has retries: the agent's last action of each kind. A step's goes with its episode."""
         self._episode_ends: dict[tuple[Subject, Remedy], int] = {}
         """By first step: where it has surely ended, if its symptom stays clear until then."""
 
@@ -352,7 +352,7 @@ class Trials:
     def _has_halted(self, trial: _Trial, prefix: int) -> Veil:
         """Says whether it is the last step that was taken, and had failed or not helped by the prefix.
 
-        A kind that is no step of a ladder is retried only if it failed.
+        A kind that is no step of a ladder is retried only while it is half done, in whichever episode.
         """
         world, taken = self._world, trial.taken
         steps = world.policy.ladder_of(taken.action.kind)
@@ -361,8 +361,10 @@ class Trials:
             for each in self._latest[taken.subject].values()
             if each.taken.action.kind in steps and each.taken.position > taken.position
         ]
+        holder = world.ledger.holding[taken.remedy].get(taken.subject.id)
         if (
-            any(each.taken.remedy.item == taken.remedy.item for each in later)
+            not (steps or (holder and holder.failed))
+            or any(each.taken.remedy.item == taken.remedy.item for each in later)
             or world.ledger.of[taken.subject].unfinished
             or trial.may_be_judged_from > prefix
             or (trial.is_done and not (steps and trial.reported == "did_not_help"))
@@ -399,8 +401,8 @@ class Trials:
                 continue
             symptom = self._world.evidence.symptom(trial.kind, subject)
             if not self._world.policy.ladder_of(name):
-                if time - trial.clear_since > NOTICED_S and trial.is_judged:
-                    self._forget(trial)
+                if time - trial.clear_since > NOTICED_S:
+                    self._world.retried.pop((subject, trial.taken.remedy), None)
                 trial.clear_since = min(trial.clear_since, time) if symptom == State.CLEAR else math.inf
                 trial.may_be_over |= bool(symptom & State.CLEAR)
             if trial.may_be_over:
