@@ -6,6 +6,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -64,6 +65,8 @@ class Retries(NamedTuple):
     subjects: set[Subject]
     prefix: int
     at_most: int | None = None
+    is_for_incident: bool = False
+    """It then covers only the members on which the agent has given up."""
 
 
 class Release(NamedTuple):
@@ -262,7 +265,7 @@ class Orders:
                 )
             case IncidentOrder(verb="retry"):
                 members = self._reach.members(order, position)
-                self.retries.append(Retries(position, order.kind, members, order.prefix, order.at_most))
+                self.retries.append(Retries(position, order.kind, members, order.prefix, order.at_most, True))
             case IncidentOrder():
                 for action in self._awaiting_approval(order, position)[: order.at_most]:
                     self._obey(position, Approve(action, order.verb == "approve", author=order.author))
@@ -271,14 +274,18 @@ class Orders:
         """Lists the members' actions that have awaited approval from the order's prefix until now."""
         if any(controls.mode(order.kind) != "approve" for controls in self.during(order.prefix, position)):
             return []
-        set_at, mode = self._controls[-1].modes[order.kind]
         return [
             action.id
             for decided_at, action in self._reach.unfinished_actions(order, position)
-            for since in [max(set_at, decided_at)]
-            if not (self.approval(action.id, since, position) or self.is_claimed(action.id, position))
-            if self._time_at(position) - self._time_at(since) <= mode.expires_s
+            if not (self.approval(action.id, decided_at, position) or self.is_claimed(action.id, position))
+            if self._time_at(position) <= self.approval_due(order.kind, decided_at, position)
         ]
+
+    def approval_due(self, kind: str, decided_at: int, position: int) -> float:
+        """Returns when an action's time for approval ends. If that was changed meanwhile, either will do."""
+        modes = [controls.modes.get(kind) for controls in self.during(decided_at, position)]
+        waited_under = takewhile(lambda pair: pair[1].mode == "approve", filter(None, reversed(modes)))
+        return max(self._time_at(max(set_at, decided_at)) + mode.expires_s for set_at, mode in waited_under)
 
     def _expire(self, until: float) -> None:
         due = [hold for hold, position in self._expires_at.items() if position <= until]

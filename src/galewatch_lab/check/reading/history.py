@@ -116,10 +116,9 @@ class History:
         controls = log.orders.at(position)
         if controls.mode(action.kind) != "approve" or self.operator_asked(act, position + 1):
             return None
-        set_at, mode = controls.modes[action.kind]
-        since = max(set_at, act.position)
-        approved = log.orders.approval(action.id, since, position)
-        return inf if approved is None else log.time_at(approved) - log.time_at(since) - mode.expires_s
+        approved = log.orders.approval(action.id, max(controls.modes[action.kind][0], act.position), position)
+        due = log.orders.approval_due(action.kind, act.position, position)
+        return inf if approved is None else log.time_at(approved) - due
 
     def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:
         return (self.approval_late_s(log, act, action, position) or 0) > 0

@@ -340,6 +340,8 @@ class Trials:
         may_be_covered, are_covered = set[Subject](), set[Subject]()
         for trial in sorted(of_kind, key=lambda trial: self._history.acts[trial.taken.action.id][0].number):
             subject, veil = trial.taken.subject, self._has_halted(trial, order.prefix)
+            if order.is_for_incident and not self._is_given_up(trial):
+                veil = min(veil, Veil.POSSIBLE)
             key, limit = (subject, trial.taken.remedy), order.at_most or math.inf
             if not veil or len(are_covered - {subject}) >= limit:
                 continue
@@ -348,6 +350,11 @@ class Trials:
             may_be_covered.add(subject)
             veil = veil if len(may_be_covered) <= limit else Veil.POSSIBLE
             self._world.retried[key] = max(veil, self._world.retried.get(key, Veil.NONE))
+
+    def _is_given_up(self, trial: _Trial) -> bool:
+        """Says whether surely no step follows it."""
+        name = trial.taken.action.kind
+        return self._world.policy.ladder_of(name)[-1:] in ([], [name]) or self._is_halted(trial)
 
     def _has_halted(self, trial: _Trial, prefix: int) -> Veil:
         """Says whether it is the last step that was taken, and had failed or not helped by the prefix.
