@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
+from galewatch_lab.check.policy import Kind
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
@@ -76,12 +77,14 @@ def _keys(call: PagerCall, asked_about: dict[str, list[str]]) -> Iterator[list[s
         yield replaced.split() + (actions if replaced == "approve" else [])
 
 
+def _may_be_grouped(kind: Kind) -> bool:
+    return kind.target != "tenant" and not kind.reverts_deploy_within_s
+
+
 def _words_that_page_alone(log: Log) -> set[str]:
     """Lists the words of the pages that no incident replaces, such as tenants' kinds and rollbacks."""
     kinds = [named for policy in log.edits.policies for named in policy.actions.items()]
-    of_members = {
-        name for name, kind in kinds if kind.target != "tenant" and not kind.reverts_deploy_within_s
-    }
+    of_members = {name for name, kind in kinds if _may_be_grouped(kind)}
     return {"two_clusters", "deploy", "behind"} | ({name for name, _ in kinds} - of_members)
 
 
@@ -98,17 +101,28 @@ def _actions_by_incident(log: Log, history: History) -> dict[str, list[str]]:
 
 
 def _actions_by_rack(log: Log, history: History) -> dict[str, list[str]]:
-    """Returns the ids of the actions on each rack's hosts, and on the instances that run there."""
+    """Returns the ids of the actions on each rack's hosts, and on the services and instances there."""
     racks: dict[str, set[str]] = defaultdict(set)
+    hosts_of: dict[str, set[str]] = defaultdict(set)
+    targets = {action.target for _, action in history.acts.values()}
     for patch in log.edits.patches:
         for host in patch.hosts:
             racks[host.id].add(host.rack)
+        for service in (service for service in patch.services if service.id in targets):
+            hosts_of[service.id].update(service.hosts)
     actions: dict[str, list[str]] = defaultdict(list)
     for id_, (decision, action) in history.acts.items():
         policy = log.edits.policy_at(decision.position)
-        if kind := policy.actions.get(action.kind):
+        if (kind := policy.actions.get(action.kind)) and _may_be_grouped(kind):
             aimed_at = policy.host_of(policy.remedy(action.kind, action.params))
-            for rack in racks.get(action.target if kind.target == "host" else aimed_at or "", ()):
+            hosts = (
+                [action.target]
+                if kind.target == "host"
+                else [aimed_at]
+                if aimed_at
+                else hosts_of[action.target]
+            )
+            for rack in {rack for host in hosts for rack in racks[host]}:
                 actions[rack].append(id_)
     return actions
 
