@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
-from galewatch_lab.check.policy import Target
+from galewatch_lab.check.policy import Listed, Target
 
 Hashes = NDArray[np.uint32]
 
@@ -224,7 +224,7 @@ class Stop(_Switch, frozen=True, tag="stop"):
 
 
 class Hold(_Switch, frozen=True, tag="hold"):
-    of: Target
+    of: Listed
     target: str | None
     """With `select`, it is empty in the log, and None in `/v1/controls`."""
     held: bool

@@ -17,7 +17,8 @@ from msgspec.structs import asdict, replace
 
 from galewatch_lab.check.matchers import matches
 
-Target = Literal["host", "tenant", "service", "site"]
+Listed = Literal["host", "tenant", "service"]
+Target = Listed | Literal["site"]
 """No action is aimed at a site, and the inventory lists none. Only `wait_for` reads a site's signals."""
 Owner = Literal["host", "tenant", "service", "site", "instance"]
 Params = dict[str, str | float]
@@ -149,7 +150,7 @@ class Param(_Declared, frozen=True):
 class Kind(_Declared, frozen=True):
     """A kind of action."""
 
-    aimed_at: Owner = field(name="target")
+    aimed_at: Listed | Literal["instance"] = field(name="target")
     when: list[Premise]
     unless: list[LookAlike] = []
     undoes: str | None = None
@@ -163,7 +164,7 @@ class Kind(_Declared, frozen=True):
     verb: str | None = None
 
     @property
-    def target(self) -> Target:
+    def target(self) -> Listed:
         return "service" if self.aimed_at == "instance" else self.aimed_at
 
     @property

@@ -12,6 +12,7 @@ from galewatch_lab.check.policy import (
     HoldDown,
     Keep,
     Kind,
+    Listed,
     LookAlike,
     Owner,
     Param,
@@ -20,12 +21,11 @@ from galewatch_lab.check.policy import (
     Rate,
     Rule,
     Signal,
-    Target,
     Threshold,
 )
 from galewatch_lab.fleet.random_rollouts import new_instance
 
-TARGETS: tuple[Target, ...] = ("host", "tenant", "service")
+TARGETS: tuple[Listed, ...] = ("host", "tenant", "service")
 _OWNERS: list[Owner] = [*TARGETS, "instance"]
 LEVELS = 10
 """A signal's values are 0 to this. Whichever end is bad fires all of its conditions, and the other clears."""
@@ -118,7 +118,7 @@ def random_policy(random: Random) -> Policy:
     }
     signals |= {f"{of}_flag": Signal(of, "fact") for of in TARGETS} | {"release": Signal("service", "deploy")}
     policy = Policy(1, signals, conditions, {}, unknown_after_s=random.choice([25, 60, 120]))
-    targets: list[Target] = ["host", *random.choices(TARGETS, [3, 2, 3], k=random.randint(1, 4))]
+    targets: list[Listed] = ["host", *random.choices(TARGETS, [3, 2, 3], k=random.randint(1, 4))]
     for number, target in enumerate(targets):
         policy.actions.update(_kinds(random, policy, f"fix{number}", target))
     return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
@@ -181,7 +181,7 @@ def _condition(random: Random, name: str, signal: Signal, rising: bool) -> Condi
     return Condition(name, fires, clears, random.choice([1, 2, 3, 3, 3, 6]), resets)
 
 
-def _kinds(random: Random, policy: Policy, name: str, target: Target) -> dict[str, Kind]:
+def _kinds(random: Random, policy: Policy, name: str, target: Listed) -> dict[str, Kind]:
     """One kind of action, perhaps with its undo. None if no condition is about such a target."""
     owners = [target] if target == "tenant" else [target, "instance"]
     fitting = [key for key, each in policy.conditions.items() if policy.signals[each.signal].of in owners]

@@ -53,7 +53,7 @@ def _may_be_failing(world: World, kind: Kind, host: Subject) -> bool:
 
 
 def _kinds_for(world: World, host: Subject, controls: Controls) -> list[Kind]:
-    """Lists the kinds whose symptoms make this host a failing one."""
-    names = (name for name in world.policy.kinds_on("host") if controls.mode(name) != "shadow")
-    kinds = (world.policy.actions[name] for name in names)
+    """Lists the kinds whose symptoms make this host a failing one, each once for each of its items."""
+    live = (remedy for remedy in world.remedies(host) if controls.mode(remedy.kind) != "shadow")
+    kinds = map(world.policy.kind_of, live)
     return [kind for kind in kinds if not kind.undoes and world.epoch.selects(kind.select, host)]

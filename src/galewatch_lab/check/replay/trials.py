@@ -380,7 +380,7 @@ class Trials:
         is_sure = (
             trial.judged_by <= prefix
             and trial.reported == "did_not_help"
-            and not (later or trial.may_be_over or taken.remedy.item)
+            and not (later or trial.may_be_over or taken.remedy.item or taken.by_operator)
             and world.policy.actions.get(taken.action.kind) == trial.declared
             and world.evidence.symptom(trial.kind, taken.subject) == State.FIRING
             and world.ledger.of[taken.subject].counted[-1] is taken
