@@ -8,8 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
-from galewatch_lab.check.policy import Listed, Target
-
 Hashes = NDArray[np.uint32]
 
 
@@ -224,7 +222,7 @@ class Stop(_Switch, frozen=True, tag="stop"):
 
 
 class Hold(_Switch, frozen=True, tag="hold"):
-    of: Listed
+    of: Literal["host", "tenant", "service"]
     target: str | None
     """With `select`, it is empty in the log, and None in `/v1/controls`."""
     held: bool
@@ -289,7 +287,7 @@ class Span(msgspec.Struct, frozen=True):
 
 class Retract(_Order, frozen=True, tag="retract"):
     signal: str
-    subject: dict[Target, str]
+    subject: dict[Literal["host", "tenant", "service"], str]
     retraction: Span
 
 
