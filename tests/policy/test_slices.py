@@ -403,6 +403,23 @@ def eighths():
     return ByPartition({one: range(8 * one, 8 * one + 8) for one in range(8)})
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_consumers_that_come_and_go_leave_the_tables_of_a_fresh_cutter(seed):
+    stage, rng, shares = Stage(seed), random.Random(seed), {}
+    for turn in range(60):
+        stage.time, stage.editor.turn = turn, 3 * turn
+        stage.edit()
+    cutter = Cutter(world := stage.world, ByGroup({}))
+    for consumer in rng.choices([0, 1, 7, 8, 20, 40, 63], k=40):
+        if shares.pop(consumer, None) is None:
+            shares[consumer] = rng.sample(world.groups, rng.randint(0, len(world.groups)))
+            cutter.add_consumer(consumer, shares[consumer])
+        else:
+            cutter.remove_consumer(consumer)
+        for of, fresh in Cutter(world, ByGroup(shares)).tables.items():
+            assert cutter.tables[of].tolist() == fresh.tolist()
+
+
 def test_a_slice_is_dense_and_hears_nothing_of_other_slices_services():
     world = founded(400)
     cutter, service = Cutter(world, eighths()), world.topology["s0"]

@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
-from typing import TypeVar
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +15,6 @@ from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import Topology
 
 Bits = NDArray[np.uint64]
-Key = TypeVar("Key")
 _ALL = slice(None)
 
 
@@ -68,10 +67,22 @@ def unread_by_workers(policy: Policy) -> set[str]:
 
 
 class Audience(ABC):
-    def __init__(self, consumers: Collection[int]) -> None:
-        if not all(0 <= one < CONSUMERS_MAX for one in consumers):
-            raise ValueError(f"consumers are numbered from 0 to {CONSUMERS_MAX - 1}, not {sorted(consumers)}")
-        self.everyone = sum(1 << one for one in consumers)
+    def __init__(self, shares: Mapping[int, Collection[Any]]) -> None:
+        """`shares` has the partitions or the groups of each consumer."""
+        if not all(0 <= consumer < CONSUMERS_MAX for consumer in shares):
+            raise ValueError(f"consumers are numbered from 0 to {CONSUMERS_MAX - 1}, not {sorted(shares)}")
+        self.everyone, self._by_key = 0, defaultdict[Any, int](int)
+        for consumer, keys in shares.items():
+            self.add(consumer, keys)
+
+    def add(self, consumer: int, keys: Iterable[Any]) -> None:
+        self.everyone |= (bit := 1 << consumer)
+        for key in keys:
+            self._by_key[key] |= bit
+
+    def remove(self, consumer: int) -> None:
+        self.everyone &= (others := ~(1 << consumer))
+        self._by_key.update({key: bits & others for key, bits in self._by_key.items()})
 
     @abstractmethod
     def readers(self, topology: Topology, of: Target, name: str) -> int:
@@ -93,48 +104,36 @@ class Audience(ABC):
 class ByPartition(Audience):
     """Shards. A target stays with one of them for life."""
 
-    def __init__(self, shares: Mapping[int, Collection[int]]) -> None:
-        super().__init__(shares)
-        self._by_partition = _inverted(shares)
-
     def readers(self, topology: Topology, of: Target, name: str) -> int:
-        return self._by_partition[partition_of(of, name)]
+        return self._by_key[partition_of(of, name)]
 
     def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
-        readers = np.array([self._by_partition[one] for one in range(PARTITIONS)], np.uint64)
+        readers = np.array([self._by_key[one] for one in range(PARTITIONS)], np.uint64)
         return readers.take(partitions_of(of, topology.catalog.names(of).picked(slots)))
 
 
 class ByGroup(Audience):
     """Workers, each of which reads the targets that its groups decide or second."""
 
-    def __init__(self, shares: Mapping[int, Collection[str]]) -> None:
-        super().__init__(shares)
-        self._by_group = _inverted(shares)
-
     def readers(self, topology: Topology, of: Target, name: str) -> int:
         if (slot := topology.targets[of].get(name)) is None:
             return self.everyone
         (owners, seconds), groups = topology.deciders(of), topology.groups
-        return self._by_group[groups[owners.item(slot)]] | self._by_group[groups[seconds.item(slot)]]
+        return self._by_key[groups[owners.item(slot)]] | self._by_key[groups[seconds.item(slot)]]
 
     def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
         # A retired target's group is -1, which takes the last place.
-        by_number = np.array([*map(self._by_group.__getitem__, topology.groups), self.everyone], np.uint64)
+        by_number = np.array(
+            [*map(self._by_key.__getitem__, topology.groups), self.everyone],
+            np.min_scalar_type(self.everyone),
+        )
         owners, seconds = topology.deciders(of)
-        return by_number[owners[slots]] | by_number[seconds[slots]]
+        readers: Bits = by_number[owners[slots]]
+        return readers if seconds is owners else readers | by_number[seconds[slots]]
 
     def unread(self, policy: Policy) -> set[str]:
         return unread_by_workers(policy)
 
     def add_groups(self, groups: Iterable[str]) -> None:
         """Any worker may come to run a new group, so all read it for as long as this audience is seated."""
-        self._by_group.update(dict.fromkeys(groups, self.everyone))
-
-
-def _inverted(shares: Mapping[int, Collection[Key]]) -> defaultdict[Key, int]:
-    readers = defaultdict[Key, int](int)
-    for consumer, keys in shares.items():
-        for key in keys:
-            readers[key] |= 1 << consumer
-    return readers
+        self._by_key.update(dict.fromkeys(groups, self.everyone))

@@ -118,6 +118,30 @@ class Cutter:
             cuts = self.reseat(self.audience)
         return PolicyCut(world.policy, world.catalog.blocks), cuts
 
+    def add_consumer(self, consumer: int, keys: Iterable[str]) -> None:
+        """Seats one more, who takes an `opening`. It leaves the others' bits alone, and so costs a fraction
+        of what `reseat` does."""
+        self.audience.add(consumer, keys)
+        catalog, width = self.world.catalog, np.min_scalar_type(self.audience.everyone)
+        tables = self._readers = {
+            of: table.astype(np.promote_types(table.dtype, width), copy=False)
+            for of, table in self._readers.items()
+        }
+        for of in TARGETS:
+            are_read = self.audience.table(self.world.topology, of) & width.type(1 << consumer) != 0
+            are_read = (are_read | (self._reads_across and of == "service")) & catalog.is_named(of)
+            tables[of][np.flatnonzero(are_read)] |= (bit := tables[of].dtype.type(1 << consumer))
+            if of == "service":  # A blank instance's service is -1, which takes the last place.
+                instances = np.pad(are_read, (0, 1)).take(catalog.instances["service"], mode="wrap")
+                tables["instance"][np.flatnonzero(instances)] |= bit
+        self._route()
+
+    def remove_consumer(self, consumer: int) -> None:
+        self.audience.remove(consumer)
+        for table in self._readers.values():
+            table &= ~table.dtype.type(1 << consumer)
+        self._route()
+
     def reseat(self, audience: Audience) -> dict[int, Cut]:
         """A consumer that the last audience lacked gets no cut. It takes an `opening`."""
         staying, before = np.uint64(self.audience.everyone & audience.everyone), self._readers["service"]

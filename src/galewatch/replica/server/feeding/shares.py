@@ -183,13 +183,17 @@ class WorkerShares:
 
     def add(self, worker: str) -> WorkerShare:
         """Opens a share from here on, in place of any that the worker had."""
-        self.close([share for share in self if share.worker == worker])
-        if (table := next((one for one in self._tables if len(one.shares) < CONSUMERS_MAX), None)) is None:
-            self._tables.append(table := _RoutingTable(self._world, self._sends_frames))
         share = WorkerShare(worker, self.index)
         share.groups = self._seats.get(worker, _NO_SEAT).groups
+        for shares in (table.shares for table in self._tables):
+            for number, old in shares.items():
+                if old.worker == worker:  # Its groups have followed its seat, so its bits are right.
+                    shares[number] = share
+                    return share
+        if (table := next((one for one in self._tables if len(one.shares) < CONSUMERS_MAX), None)) is None:
+            self._tables.append(table := _RoutingTable(self._world, self._sends_frames))
         table.shares[number := min(set(range(CONSUMERS_MAX)) - table.shares.keys())] = share
-        table.reseat()
+        table.cutter.add_consumer(number, share.groups)
         table.planner.admit(number)
         return share
 
@@ -206,9 +210,9 @@ class WorkerShares:
     def close(self, shares: Iterable[WorkerShare]) -> None:
         closed = set(shares)
         for table in self._tables:
-            if not closed.isdisjoint(table.shares.values()):
-                table.shares = {number: one for number, one in table.shares.items() if one not in closed}
-                table.reseat()
+            for number in [number for number, share in table.shares.items() if share in closed]:
+                del table.shares[number]
+                table.cutter.remove_consumer(number)
         self._tables = [table for table in self._tables if table.shares]
 
     def deal(self, update: FeedUpdate, run: OpenedRun, steady: float, is_midway: bool = False) -> None:
