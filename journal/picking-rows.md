@@ -95,10 +95,14 @@ A pass may now have 600,000 positions, where 200,000 cut each round of a hundred
 - The first version sized a consumer's bits by the catalog's blocks. A fleet with no signal about tenants has no block for them, and its shards failed at the first new tenant.
 - A reader that fell back on the log opened a whole read's frames. One of those may be a frame that gates died on and have set aside, so it now opens only those of its plan.
 - Every consumer got every change of bits. At a hundred times an epoch frees 2.4 million slots, which made 29 MB for each. Of a large change, each now gets only its own part.
+- At a hundred times on 25 machines, one feeder did nothing for minutes but rebuild its tables. Each share that opened or closed rebuilt them all, and workers that had waited too long asked again. A share now sets or clears only its own bit: at ten times closing takes 3 ms in place of 16, and adding 12 in place of 20, besides 19 for the opening. A repeated request changes no table, and the feeder rests for twice as long as each request took. That has not yet been seen on real machines.
+- The sanitizers found that routing read a whole aligned word around a narrow item, and so past its table's end. It had done that on purpose, for speed that it no longer needs.
 - A shard that waited for frames left its sockets unread, and its event loop spun.
 - The cache first passed descriptors over a socket of its own, which the simulator could not run. A reader now opens `/proc/PID/fd/N` after an ordinary call, and checks the inode.
 
 ## What stands in the way
+
+The first run at a hundred times, on 25 machines, admitted only a quarter of its load, with no thread full but that feeder's. The dealer was at 0.25 of a core. So **the full load has not been through this path on real machines.**
 
 - Patches cost the dealer 30 µs each when this was written, or 0.3 of a core at a hundred times. Rows cost 0.06.
 - The history, the dealer, the feeder and the cache each copy every frame's bytes on the member.

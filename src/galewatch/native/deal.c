@@ -21,7 +21,7 @@ static inline int64_t block_of(const struct directory *d, uint64_t series) {
 // A block's readers, in `step` bytes for each series. Where all its series have the same, `step` is 0.
 struct route {
     uintptr_t readers;
-    uint64_t first, step, mask, is_stated;
+    uint64_t first, step, width, is_stated;
 };
 
 // One run's columns, and room for `route_rows` to list any of its rows.
@@ -43,7 +43,7 @@ int64_t route_rows(const struct directory *directory, const struct route *routes
     const uint64_t *restrict series = run->series;
     uint64_t *restrict readers = run->readers;
     enum { CHUNK = 256 };
-    uint64_t masks[CHUNK];
+    uint8_t widths[CHUNK];
     int64_t count = 0;
     for (int64_t start = 0; start < stop; start += CHUNK) {
         const int64_t end = stop - start < CHUNK ? stop : start + CHUNK;
@@ -52,14 +52,19 @@ int64_t route_rows(const struct directory *directory, const struct route *routes
             if (series[row] >= d.size) return -1;
             const struct route *route = &routes[block_of(&d, series[row])];
             readers[row] = route->readers + (series[row] - route->first) * route->step;
-            masks[row - start] = route->mask;
+            widths[row - start] = route->width;
             __builtin_prefetch((const void *)readers[row]);
             if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && is_early(run, run->variants[row]))))
                 run->stated[count++] = row;
         }
-        // An item of any width lies within one aligned word, and such a word never crosses into another page.
-        for (int64_t row = start; row < end; row++)
-            readers[row] = *(const uint64_t *)(readers[row] & ~7ull) >> 8 * (readers[row] & 7) & masks[row - start];
+        for (int64_t row = start; row < end; row++) {
+            const void *item = (const void *)readers[row];
+            const int width = widths[row - start];
+            readers[row] = width == 1   ? *(const uint8_t *)item
+                           : width == 2 ? *(const uint16_t *)item
+                           : width == 4 ? *(const uint32_t *)item
+                                        : *(const uint64_t *)item;
+        }
     }
     return count;
 }

@@ -67,7 +67,7 @@ class DealRoutes:
             table, step = (np.array([readers], np.uint64), 0) if isinstance(readers, int) else (readers, 1)
             self._tables.append(table)
             at, width = address(table, table.dtype.type, size * step), table.itemsize
-            rows.append((at, first, step * width, 256**width - 1, is_stated))
+            rows.append((at, first, step * width, width, is_stated))
         self._native = np.array(rows, np.uint64)
         self.addresses = self.directory.address, self._native.ctypes.data
 
