@@ -19,6 +19,7 @@ A model-run tester who had written none of the four used them together on five m
 | A login whose `id_token` was null got 400 | | It gets 401 |
 
 The hosts of a failing service had been left out for their cost, since the status is sent again whenever one instance changes. But a storm is mostly rollbacks, and those still name no hosts: only the replicas can tell a bad deploy from a bad rack. Beyond 1,000 firing instances a status names none either, and the service pages by itself. The cost for other kinds was not measured.
+The first version took every signal of such a kind to be of instances. For one `of: service` it read the service's slot as a host's, which crashed the gates or named an unrelated host. No test here had such a signal, and the checker's rehearsals found it a quarter of an hour later.
 
 ## Resume
 

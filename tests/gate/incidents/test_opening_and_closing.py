@@ -159,3 +159,15 @@ def test_a_service_whose_errors_are_put_down_to_the_rack_joins_wherever_else_it_
     assert (1, "service:s6") not in rig.gate.memory.incidents.members
     rig.vote("rollback_deploy", "s6", "nnnnn", cause=Culprit("rack", "r0"))
     assert (1, "service:s6") in rig.gate.memory.incidents.members
+
+
+def test_a_signal_of_a_whole_service_names_no_host():
+    """Bug 3560."""
+    policy = WITH_A_SERVICE_KIND.replace(b"signals: {", b"signals: {slo: {of: service}, ")
+    policy = policy.replace(b"dead, is: firing, on_more_than: 0", b"burning, is: firing")
+    burning = b"  burning: {signal: slo, fires: {above: 10}, clears: {below: 1}}\n"
+    rig = RackRig(policy.replace(b"actions:\n", burning + b"actions:\n"))
+    rig.ail("hw_errors", *A)
+    rig.send("slo", 50, 50, 50, service="s0")
+    rig.wait(0.01)
+    assert ("bounce", "s0") in rig.gate.decider.cases.open and rig.members() == A

@@ -106,10 +106,18 @@ def failing_hosts(found: Premises) -> tuple[str, ...]:
     """Returns `NeedStatus.failing_hosts`. Where too many fire to list, it gives a name that no host has."""
     if found.action.aimed_at != "service" or found.action.undoes:
         return ()
-    firing = [census for census in found.censuses if census.premise.state == "firing"]
+    world = found.observations.world
+    policy = world.policy
+    firing = [
+        census
+        for census in found.censuses
+        if census.premise.state == "firing"
+        # A signal of the whole service does not say where it fails.
+        if policy.signals[policy.conditions[census.premise.condition].signal].of == "instance"
+    ]
     if any(census.agreeing > FAILING_INSTANCES_MAX for census in firing):
         return ("",)
-    world, series = found.observations.world, {own.series for census in firing for own in census.witnesses}
+    series = {own.series for census in firing for own in census.witnesses}
     return tuple(sorted({world.subject_name(number, "host") for number in series}))
 
 
