@@ -64,6 +64,7 @@ I had guessed 3 for the first of these, and that the smaller table would win. Pr
 
 The resolver remembered an answer for each set of names. But under churn nearly every set is new, so the memo missed, and each miss ran 11 µs of Python. The more the names lagged, the more misses there were.
 Now C turns a row's names into slots, and NumPy applies the rules to whole columns (`evidence/frames/overtaken.py`). The memo and its 17 MB are gone.
+NumPy's fixed costs make a one-process gate at the brief's size 1% dearer, by a race of two replays at a load average of 170. Its peak memory is 4 MB lower.
 The old and the new resolver gave the same series, pods and names for two sets of random histories, in which 560,000 rows changed, with every sort of pod and many epochs.
 
 A run on 25 machines at fifty times then still showed a quarter of a lagging dealer in these look-ups. A stray took about seventeen cache misses, one after another, and they now overlap.
