@@ -5,12 +5,14 @@ the first's samples, and plain selectors the second's. `about` and `team` come f
 So do `size`, `quota`, and each pod's `spare` disk, which has no `size`.
 """
 
+import contextlib
 import random
 
 import pytest
 
 from galewatch.evidence.conditions.labels import TARGETS
-from galewatch.ingest.scrape_dates import Query
+from galewatch.ingest.scrape_dates import AllEnded, Query
+from galewatch.policy.promql_text import union_of
 from galewatch.policy.schema import Threshold
 from tests.runbooks.asking import START, measure, serving, with_dates
 
@@ -107,6 +109,27 @@ def test_only_the_live_host_gives_new_readings(ask):
     texts = [generated(rng, rng.choice(OF_A_POD)) for rng in map(random.Random, range(400))]
     wrong = [(text, hosts) for text in texts if (hosts := fresh_hosts(ask, text)) != {"2"}]
     assert not wrong, f"{len(wrong)} are wrong, such as {sorted(wrong, key=lambda one: len(one[0]))[:8]}"
+
+
+@pytest.mark.parametrize("seconds", [201, 451, 651, 751, 901])
+def test_asking_in_two_steps_gives_the_same_measurements_and_spares_questions(ask, seconds):
+    """At 201 s all series have one date, at 751 s some are older, and at 451 and 901 s some are overdue."""
+
+    def measured(query, elements):
+        with contextlib.suppress(AllEnded):
+            return sorted(query.measurements(elements, now), key=lambda found: sorted(found.labels.items()))
+
+    now, second_steps, thresholds = START + seconds, 0, frozenset(Threshold(above=n) for n in (0.15, 60, 90))
+    mixed = ["sum(errors)", "sum(irate(errors[20m]))", "max_over_time(sum(errors)[5m:30s])", "disk / size"]
+    rngs = map(random.Random, range(seconds, seconds + 30))
+    for text in mixed + [generated(rng, rng.choice(OF_A_POD + mixed[3:])) for rng in rngs]:
+        query = Query(text, 15, 120, None, thresholds)
+        elements = ask(union_of(query.first_parts()), now)
+        if further := query.further_parts(elements):
+            second_steps += 1
+            elements += ask(union_of(further), now)
+        assert measured(query, elements) == measured(query, ask(with_dates(query), now)), text
+    assert bool(second_steps) == (seconds not in (201, 651))
 
 
 def test_the_targets_under_a_bad_sum_are_found_through_any_joins_and_relabellings(ask):

@@ -8,7 +8,7 @@ import pytest
 from yarl import URL
 
 from galewatch.actuators.http import Caller
-from galewatch.actuators.prometheus import QUERY_BYTES_MAX
+from galewatch.actuators.prometheus import GET_BYTES_MAX, QUERY_BYTES_MAX
 from galewatch.errors import InvalidInput
 from galewatch.evidence.clusters import HIDDEN_CLUSTER, SEVERAL
 from galewatch.evidence.sums import LIVE_SERIES
@@ -76,6 +76,13 @@ def test_a_query_whose_questions_outgrow_the_servers_limit_is_answered(server):
     query = of_host("max by (host) (" + " + ".join(f'present{{a!="{n}{"x" * 99}"}}' for n in range(20)) + ")")
     assert len(with_dates(query)) > 2 * QUERY_BYTES_MAX
     assert (ask(server, query).value, ask(server, query).ts) == (20, ASKED_AT - promql.SETTLED_S)
+
+
+def test_a_long_query_over_a_series_that_has_ended_is_dated_by_the_live_one(server):
+    query = of_host(f'sum by (host) (disk{{a!="{"x" * 1500}"}})')
+    assert len(with_dates(query)) > GET_BYTES_MAX
+    measured = ask(server, query)
+    assert (measured.value, measured.ts, measured.span_s) == (2, ASKED_AT - promql.SETTLED_S, 0)
 
 
 def test_an_error_keeps_its_cause_although_the_server_first_quotes_the_query(server):

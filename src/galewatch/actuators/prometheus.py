@@ -59,16 +59,17 @@ def _bytes_sent(url: URL) -> int:
     return len(url.without_query_params(*url_headers.parameters_of(url)).raw_path_qs)
 
 
-def in_pieces(parts: Sequence[str], base: URL, stamp: str = "") -> list[str]:
+def in_pieces(parts: Sequence[str], base: URL, stamp: str = "", has_others: bool = False) -> list[str]:
     """Joins the operands of an `or` into as few GETs as hold them, or into POSTs if one is too long for that.
 
-    If it takes several pieces, each also asks for the `stamp`, which `ask_together` needs.
+    If it takes several pieces, or `has_others` that go with these, each also asks for the `stamp`, which
+    `ask_together` needs.
     """
     room, sizes = GET_BYTES_MAX - _RESERVED_BYTES - _bytes_sent(base), list(map(_bytes_in_url, parts))
-    if sum(sizes) <= room:
+    if not parts or (sum(sizes) <= room and not has_others):
         return [union_of(parts)] if parts else []
     if max(sizes) > (room := room - _bytes_in_url(stamp)):
-        if sum(sizes := list(map(_bytes_in_form, parts))) <= QUERY_BYTES_MAX:
+        if sum(sizes := list(map(_bytes_in_form, parts))) <= QUERY_BYTES_MAX and not has_others:
             return [union_of(parts)]
         room = QUERY_BYTES_MAX - _bytes_in_form(stamp)
     pieces, left = list[list[str]](), 0
@@ -90,21 +91,31 @@ def _bytes_in_form(part: str) -> int:
 
 
 async def ask_together(
-    pieces: Sequence[str], ask: Callable[[str], Awaitable[T]], stamp_of: Callable[[T], Hashable]
+    pieces: Sequence[str],
+    ask: Callable[[str], Awaitable[T]],
+    stamp_of: Callable[[T], Hashable],
+    follow_ups: Callable[[list[T]], list[str]] = lambda _: [],
 ) -> list[T]:
     """Returns an answer to each piece, all of which have the same stamp and so rest on the same scrapes.
 
     A scrape may be stored between two requests, and a balancer may spread them over an HA pair. Later rounds
     ask for each piece several times running, so that it reaches every server that takes turns.
+
+    `follow_ups` takes the answers to `pieces`, and returns further pieces, which must have that stamp too.
     """
     by_stamp = defaultdict[Hashable, dict[str, T]](dict)
+    wanted, needed_by_stamp = list(pieces), dict[Hashable, list[str]]()
     for repeats in range(1, ROUNDS_MAX + 1):
-        for piece in pieces:
+        for piece in wanted:  # It may grow meanwhile.
             for _ in range(repeats):
                 answer = await ask(piece)
-                (alike := by_stamp[stamp_of(answer)])[piece] = answer
-                if len(alike) == len(pieces):
-                    return list(alike.values())
+                (alike := by_stamp[stamp := stamp_of(answer)])[piece] = answer
+                if stamp not in needed_by_stamp and all(map(alike.__contains__, pieces)):
+                    further = follow_ups([alike[first] for first in pieces])
+                    needed_by_stamp[stamp] = [*pieces, *further]
+                    wanted += [new for new in further if new not in wanted]
+                if (needed := needed_by_stamp.get(stamp)) and all(map(alike.__contains__, needed)):
+                    return [alike[each] for each in needed]
     raise InvalidInput(
         "it is too long for one request, and its pieces' answers rest on different scrapes."
         " Send all of them to one server, or move part of the query into a recording rule"

@@ -18,12 +18,18 @@ leaves out the last scrape of each series that has ended.
 A query that aggregates is also asked what its answer no longer shows: how many series lie under each of a
 host's elements and which targets feed a tenant's or a service's, for `evidence/sums.py`, and which clusters
 they come from, for `evidence/clusters.py`.
+
+Each question reads its selector's series again, and several only tell old scrapes from new ones. So the
+questions may be asked in two steps. The first finds each selector's earliest date. The second leaves out the
+questions that this has settled: which series are overdue, if none is, and the oldest, if it is the newest.
 """
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -44,7 +50,7 @@ from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
 WHAT_TIME = f'label_replace(vector(time()),"{TAG}","{NOW}","","")'
-CLUSTERS, FROM, STAMP = "clusters", "from", "stamp"
+CLUSTERS, FROM, STAMP, EARLIEST = "clusters", "from", "stamp", "earliest"
 CLUSTERS_MAX = 16
 """If a query's series come from more, it is not asked which of them lie under each element."""
 _DOTTED = "galewatch_dotted"
@@ -53,6 +59,8 @@ _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
+_SUBQUERY = re.compile(r"\[\d+ms:")
+"""As `written` spells one."""
 _UNTAGGED = ALL.without([TAG])
 _LAST = 1e10
 """It is greater than any date."""
@@ -153,8 +161,65 @@ class Query(NamedTuple):
 
     def parts(self) -> list[str]:
         """Returns the query, and then each question that goes with it."""
-        if not (inputs := outline_of(text := self.own_text).inputs):
+        return self._with_query(self._questions())
+
+    def first_parts(self) -> list[str]:
+        """Returns the query and the questions of the first step, in place of `parts`."""
+        questions, deferred = self._questions(), self._deferred()
+        first = {tag: question for tag, question in questions.items() if tag not in deferred}
+        for number, source in self._selectors() if deferred & questions.keys() else ():
+            first[f"{EARLIEST} {number}"] = f"min({_last_dates(source)})or vector({_LAST:g})"
+        return self._with_query(first)
+
+    def further_parts(self, elements: Iterable[Element]) -> list[str]:
+        """Returns the questions that are still open after these answers. After `parts` there are none."""
+        dates = defaultdict[str, set[float]](set)
+        for element in elements:
+            if tag := element.metric.get(TAG):
+                dates[tag].add(float(element.value[1]))
+        earliest = {number: dates[f"{EARLIEST} {number}"] for number, _ in self._selectors()}
+        if not any(earliest.values()):
+            return []
+        needed = set[str]()
+        for number, found in earliest.items():
+            if dates[f"newest {number}"] - found:
+                needed.add(f"oldest {number}")
+        if self._may_have_overdue(chain.from_iterable(earliest.values()), min(dates[NOW])):
+            needed |= {tag for tag in self._deferred() if not tag.startswith("oldest")}
+        questions, deferred = self._questions(), self._deferred()
+        return _tagged({tag: text for tag, text in questions.items() if tag in needed and tag in deferred})
+
+    def asks_of_live_series(self, dates: _Dates, now: float) -> bool:
+        """Tells whether these answers include the query's copy that leaves out ended series."""
+        if not _on_live_series(self.own_text, self.awaited_s):
+            return False
+        earliest = [
+            date for number, _ in self._selectors() for date in dates[f"{EARLIEST} {number}"].values()
+        ]
+        return not (earliest and LIVE in self._deferred()) or self._may_have_overdue(earliest, now)
+
+    def _may_have_overdue(self, earliest: Iterable[float], now: float) -> bool:
+        """It allows a millisecond for the server's rounding."""
+        return any(date <= now - self.awaited_s + 0.001 for date in earliest)
+
+    def _deferred(self) -> set[str]:
+        """Returns the tags of the questions that can wait for the second step."""
+        starts = "oldest", "overdue min", "overdue max"
+        tags = {f"{start} {number}" for start in starts for number, _ in self._selectors()}
+        return tags | {LIVE} if _reads_only_dated_scrapes(self.own_text) else tags
+
+    def _selectors(self) -> list[tuple[int, Input]]:
+        inputs = outline_of(self.own_text).inputs or ()
+        return [(number, source) for number, source in enumerate(inputs) if source.is_selector]
+
+    def _with_query(self, questions: dict[str, str]) -> list[str]:
+        if not outline_of(text := self.own_text).inputs:
             return [text]
+        return [f"({text}\n)", WHAT_TIME, *_tagged(questions)]  # The text may end in a comment.
+
+    def _questions(self) -> dict[str, str]:
+        """Returns each question that goes with the query, by its tag."""
+        inputs = outline_of(text := self.own_text).inputs or ()
         parts, reads = dict[str, str](), {one.reads for one in inputs}
         if "nothing" in reads:
             parts[CONSTANT] = _on_no_series(text)
@@ -173,7 +238,7 @@ class Query(NamedTuple):
             parts[f"{CLUSTERS} {number}"] = (
                 f"group by({CLUSTER_LABELS[0]},{_DOTTED},{CLUSTER_LABELS[2]})({named})"
             )
-        return [f"({text}\n)", WHAT_TIME, *_tagged(parts)]  # The text may end in a comment.
+        return parts
 
     def stamp(self) -> str:
         """Returns a question whose answer changes with any scrape of the query's series, if it has any.
@@ -364,7 +429,7 @@ class _Dating:
         self._inputs = [(one, dates[f"newest {n}"], dates[f"oldest {n}"]) for n, one in enumerate(inputs)]
         self._groupings = {one.grouping for one in inputs}
         self._is_held = all(one.reads in ("held", "nothing") for one in inputs)
-        self._has_live = bool(_on_live_series(self._text, query.awaited_s))
+        self._has_live = query.asks_of_live_series(dates, answered_as_of)
         # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
         has_rule = any(":" in one.selector.partition("{")[0] for one in inputs if one.is_selector)
         self._least_s = 0.9 * query.scrape_s if has_rule and query.scrape_s else 0.0
@@ -526,3 +591,19 @@ def _on_live_series(query: str, awaited_s: float) -> str:
 
     live = written(tree, if_live)
     return live if live != written(tree) else ""
+
+
+@lru_cache(maxsize=4096)
+def _reads_only_dated_scrapes(query: str) -> bool:
+    """Tells whether the query equals its copy on live series whenever no selector has an overdue date.
+
+    `irate` may read a series that has ended, and so has no date. A subquery may read one that was overdue.
+    """
+    functions = set[str]()
+
+    def note(text: str, function: str, _: ast.VectorSelector) -> str:
+        functions.add(function)
+        return text
+
+    text = written(tree, note) if (tree := parsed(query)) else ""
+    return functions.intersection(_OF_THE_LAST_SCRAPE) <= {""} and not _SUBQUERY.search(text)

@@ -290,11 +290,20 @@ async def ask(
 
 
 async def fetch(caller: Caller, base: URL, query: Query) -> list[Element]:
-    """Returns the answers to the query and to its questions. Most queries take one request."""
-    if len(pieces := in_pieces(query.parts(), base, query.stamp())) > 1:
+    """Returns the answers to the query and to its questions. Most queries take one request.
+
+    One that takes several anyway leaves some questions until the first answers show that they are needed.
+    """
+
+    def follow_ups(first: list[list[Element]]) -> list[str]:
+        return in_pieces(query.further_parts(chain.from_iterable(first)), base, stamp, has_others=True)
+
+    if len(pieces := in_pieces(query.parts(), base, stamp := query.stamp())) > 1:
+        pieces = in_pieces(query.first_parts(), base, stamp, has_others=True)
         now = await send_query(caller, base, WHAT_TIME, elements_of)
         base = _as_of(base, now, ago_s=min(SETTLED_S, query.every_s / 3))
-    answers = await ask_together(pieces, partial(send_query, caller, base, read=elements_of), _stamp_of)
+    send = partial(send_query, caller, base, read=elements_of)
+    answers = await ask_together(pieces, send, _stamp_of, follow_ups)
     elements = list(chain.from_iterable(answers))
     for piece in in_pieces(query.questions_of_origin(elements), base):
         elements += await send_query(caller, _as_of(base, elements), piece, elements_of)
