@@ -47,6 +47,8 @@ class Cluster(StuckGates):
     """
 
     only_workers_lag = False
+    round_trip_s = 0.0
+    """What each call to a gate or a feeder takes, even if the entry was folded long ago."""
 
     def __init__(self, capacity, pause=(0, 0), gateways=5, series=0, transit_s=0.1):
         super().__init__()
@@ -64,15 +66,20 @@ class Cluster(StuckGates):
 
     async def _append(self, kind, payload, batches, **_):
         self.done_at = self.start_of_next_fold() + sum(self.fold_s(batch.count) for batch in batches)
-        self.position += sum(batch.count for batch in batches)
         self.lags.append((self.clock.now, self.done_at + self.transit_s - self.clock.now))
-        return Appended(self.done_at, [BatchStored(self.position, batch.count) for batch in batches])
+        return Appended(self.done_at, self.verdicts(batches))
+
+    def verdicts(self, batches):
+        self.position += sum(batch.count for batch in batches)
+        return [BatchStored(self.position, batch.count) for batch in batches]
 
     async def _barrier(self):
         return Head(self.start_of_next_fold(), self.position)
 
     async def _call(self, zone, method, index, timeout_s):
         self.calls[zone] += 1
+        if self.round_trip_s:
+            await asyncio.sleep(self.round_trip_s)
         if method is api.STATUS:
             return api.GateStatus()
         if method is ABSORBED or not self.only_workers_lag:
@@ -97,33 +104,36 @@ class Cluster(StuckGates):
         self.running.append(asyncio.create_task(gateway.run()))
         return gateway
 
+    async def _send(self, gateway, sender, size):
+        sent_at = self.clock.now
+        try:
+            stored = await store(gateway, sender, size, self.signal)
+            self.taken[sender] += stored.count
+        except Unavailable:
+            self.refused.append((self.clock.now, sender))
+        self.waits.append((sender, self.clock.now - sent_at))
+
+    async def keep_sending(self, gateway, sender, size, per_s, until, since=0):
+        draw = random.Random(sender)
+        await asyncio.sleep(since)
+        async with asyncio.TaskGroup() as requests:
+            while self.clock.now < until:
+                await asyncio.sleep(draw.uniform(0, 2 / per_s))
+                requests.create_task(self._send(gateway, sender, size))
+
     def run(self, senders, signal=None):
         """Each sender has the size of its batches, how many it sends a second, until when, and from when."""
-
-        async def send(gateway, sender, size):
-            sent_at = self.clock.now
-            try:
-                stored = await store(gateway, sender, size, signal)
-                self.taken[sender] += stored.count
-            except Unavailable:
-                self.refused.append((self.clock.now, sender))
-            self.waits.append((sender, self.clock.now - sent_at))
-
-        async def keep_sending(gateway, sender, size, per_s, until, since=0):
-            draw = random.Random(sender)
-            await asyncio.sleep(since)
-            async with asyncio.TaskGroup() as requests:
-                while self.clock.now < until:
-                    await asyncio.sleep(draw.uniform(0, 2 / per_s))
-                    requests.create_task(send(gateway, sender, size))
 
         async def scene():
             self.running = []
             self.intakes = [self.new_gateway(number) for number in range(self.gateways)]
             gateway_of = [self.intakes[number % self.gateways] for number in range(len(senders))]
-            await asyncio.gather(*(keep_sending(gateway_of[n], n, *plan) for n, plan in enumerate(senders)))
+            await asyncio.gather(
+                *(self.keep_sending(gateway_of[n], n, *plan) for n, plan in enumerate(senders))
+            )
             assert not any(task.done() for task in self.running)
 
+        self.signal = signal
         with (
             mock.patch.object(intake, "pack_frame", _ignore),
             mock.patch.object(self, "unmatched", NOTHING_UNMATCHED),

@@ -24,6 +24,9 @@ from galewatch.wire.rpc import Link, Method, NotSent, Server
 
 MAJORITY = ZONES // 2 + 1
 OTHER_ZONES_AFTER_S = 0.4
+CALLS_AT_ONCE = 5
+"""A zone is asked about this many beats at once. Asked in turn, a zone whose answers take longer than a beat
+would seem to fall ever further behind."""
 PATIENCE_S = api.WAIT_S + 0.5
 ALONE_S = 5.0
 """A gateway whose member does not answer asks the gates itself for this long."""
@@ -53,6 +56,7 @@ class FoldWatcher:
         self._questions: list[dict[int, int]] = []
         """For each gateway that waits: its probes' indexes, by the beat in which they began."""
         self._reached = dict.fromkeys(range(ZONES), 0)
+        self._beats_asked: dict[int, set[int]] = {zone: set() for zone in range(ZONES)}
         self._reached_at = self._alone_until = 0.0
         self._down: set[int] = set()
         self._quickest = {(backend.local_machine.machine.zone + step) % ZONES for step in range(MAJORITY)}
@@ -114,29 +118,33 @@ class FoldWatcher:
         server.on(FOLDED, self.answer)
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._follow, range(ZONES)))
+        await asyncio.gather(*(self._follow(zone) for zone in range(ZONES) for _ in range(CALLS_AT_ONCE)))
 
     async def _follow(self, zone: int) -> NoReturn:
         next_wanted = partial(self._next_wanted, zone)
         while True:
             await self._notifier.wait(next_wanted, 60)
-            if not (index := next_wanted()):
+            if not (wanted := next_wanted()):
                 continue
-            asked_at = time.monotonic()
+            (beat, index), asked_at = wanted, time.monotonic()
+            self._beats_asked[zone].add(beat)
             try:
                 await self._link(zone, Port.GATE).call(api.REACH, index, PATIENCE_S)
                 await self._await_workers(zone, index)
             except Unavailable as error:
-                if _is_down(error, asked_at):
+                if zone not in self._down and _is_down(error, asked_at):
                     self._down.add(zone)
                     self._notifier.notify()
-                await asyncio.sleep(DOWN_S if zone in self._down else RETRY_S)
-                self._down.discard(zone)
+                    await asyncio.sleep(DOWN_S)
+                    self._down.discard(zone)
+                else:
+                    await asyncio.sleep(RETRY_S)
             else:
-                self._reached[zone], self._reached_at = index, time.monotonic()
+                self._reached[zone], self._reached_at = max(index, self._reached[zone]), time.monotonic()
                 ranks = {zone: (index, zone in self._quickest) for zone, index in self._reached.items()}
                 self._quickest = set(sorted(ranks, key=ranks.__getitem__)[-MAJORITY:])
                 self._notifier.notify()
+            self._beats_asked[zone].discard(beat)
 
     async def _await_workers(self, zone: int, index: int) -> None:
         """A zone whose feeder is down goes by its gate alone."""
@@ -147,14 +155,14 @@ class FoldWatcher:
             if not _is_down(error, asked_at):
                 raise
 
-    def _next_wanted(self, zone: int) -> int:
-        """Returns the last index of the first beat that is not yet folded, or 0 if the zone need not say."""
-        if not self._questions or not (zone in self._quickest or self._slow_questions or self._down):
-            return 0
-        passed = max(self._reached[zone], self._folded)
+    def _next_wanted(self, zone: int) -> tuple[int, int] | None:
+        """Returns the first beat that the zone has yet to be asked about, if any, and its last index."""
+        if zone in self._down or not (zone in self._quickest or self._slow_questions or self._down):
+            return None
+        passed, asked = max(self._reached[zone], self._folded), self._beats_asked[zone]
         probes = (probe for question in self._questions for probe in question.items())
-        wanted = [(beat, -index) for beat, index in probes if index > passed]
-        return -min(wanted)[1] if wanted else 0
+        wanted = ((beat, index) for beat, index in probes if index > passed and beat not in asked)
+        return min(wanted, key=lambda probe: (probe[0], -probe[1]), default=None)
 
     def _link(self, zone: int, port: Port) -> Link:
         for link in self._backend.gates.beside_gates(port):

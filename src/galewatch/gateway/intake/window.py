@@ -10,6 +10,9 @@ The gates are in one of three states:
     late        They may only have paused, and refusing would not help them. The usual load goes in.
     overloaded  They work, and still lose ground. Only the measured window goes in, until nobody waits.
 
+A long delay need not be a queue. If the gates fold less when the window narrows, they are *far*: their delay
+comes from stalls and hops, and holding work back only starves them. The aim is wider until a probe is quick.
+
 This module does no IO and reads no clock.
 """
 
@@ -21,11 +24,10 @@ from galewatch.gateway.intake.costs import DECISION_WEIGHT
 
 AIM_S, LATE_BY_S, STALE_S = 0.8, 0.2, 2.0
 """The lag that an overload is held at, how much more is late, and the lag at which votes go stale."""
-AIM_S_MAX, QUEUE_S_MIN = 1.5, 0.3
-"""Where even idle gates take long, the aim leaves room for a short queue beyond their least delay."""
-COLLAPSED, DELAY_DRIFT = 0.6, 0.3
-"""If an overloaded cluster takes only this part of what it did, and is no quicker for that, the delay is no
-queue. The aim then rises by this much a second, or the window would close altogether."""
+FAR_AIM_S, FAR_BEST_OF_S = 1.5, 6.0
+"""For far gates. Their best rate is remembered past a stall, and the aim still leaves votes fresh."""
+BUSY = 0.7
+"""Overloaded gates that fold under this part of their peak have time to spare, so they are far."""
 BURST_MIN = 300_000
 """All gateways together may send this much, or one sample for each series, before any is known to fit."""
 UNEVENNESS = HEADROOM = 1.5
@@ -68,7 +70,7 @@ class FoldWindow:
         self._rates = deque[tuple[float, float]]()
         """When each of the last few probes was folded, and the rate that it showed."""
         self._best_per_s = self._usual_per_s = self._clusters_per_s = self._owed = 0.0
-        self._queue_free_s, self._clusters_peak_per_s = AIM_S - QUEUE_S_MIN, 0.0
+        self._clusters_peak_per_s, self._is_far = 0.0, False
         self._ground_lost: int | None = None
         """What was offered and not folded since the first late fold. Before that, they may have paused."""
 
@@ -97,7 +99,7 @@ class FoldWindow:
 
     @property
     def _width(self) -> float:
-        measured = (self._best_per_s + LEAST_PER_S) * self._aim_s
+        measured = self._best_per_s * self._aim_s + LEAST_PER_S * AIM_S
         return measured - min(self._owed, measured / 2) if self.is_overloaded else max(measured, self._burst)
 
     @property
@@ -106,7 +108,7 @@ class FoldWindow:
 
     @property
     def _aim_s(self) -> float:
-        return min(self._queue_free_s + QUEUE_S_MIN, AIM_S_MAX)
+        return FAR_AIM_S if self._is_far else AIM_S
 
     def offer(self, work: int, now: float) -> bool:
         """Returns whether an overload begins with this work."""
@@ -166,8 +168,6 @@ class FoldWindow:
         if not is_late:
             self._usual_per_s += (work / span_s - self._usual_per_s) * min(1.0, span_s / USUAL_OVER_S)
             self._paced_until = -math.inf
-        drift_s = DELAY_DRIFT * span_s if self._clusters_per_s < COLLAPSED * self._clusters_peak_per_s else 0
-        self._queue_free_s = max(min(delay_s, self._queue_free_s + drift_s), AIM_S - QUEUE_S_MIN)
 
     def _measure_rates(self, probe: Probe, now: float) -> None:
         """All that was unfolded when the probe began has been folded since, which gives this gateway's rate.
@@ -175,10 +175,14 @@ class FoldWindow:
         Positions count every gateway's events, and so give the whole cluster's.
         """
         self._rates.append((now, probe.unfolded / max(now - probe.time, AIM_S / 2)))
-        while self._rates[0][0] < now - BEST_OF_S:
+        while self._rates[0][0] < now - (FAR_BEST_OF_S if self._is_far else BEST_OF_S):
             self._rates.popleft()
         self._best_per_s = max(rate for _, rate in self._rates)
         positions = max(0, probe.position - self._folded.position) if self._folded.position else 0
         kept = math.exp((self._folded_at - now) / BEST_OF_S)
         self._clusters_per_s = kept * self._clusters_per_s + positions / max(BEST_OF_S, now - self._folded_at)
         self._clusters_peak_per_s = max(self._clusters_peak_per_s * self.is_overloaded, self._clusters_per_s)
+        if self._clusters_per_s < BUSY * self._clusters_peak_per_s:
+            self._is_far = True
+        if now - probe.time < AIM_S / 2:
+            self._is_far, self._clusters_peak_per_s = False, 0.0
