@@ -241,7 +241,7 @@ class Reopening:
         saved, memory = self._saved, self._saved.memory
         machines = self._noted.machines or memory.roster.machines
         memory.roster, memory.chores_steady, memory.stop_seen_at = Roster(), self.clock.steady, 0
-        memory.chores_time, memory.is_backed_up = self.observations.time, False
+        memory.chores_time, memory.is_backed_up, memory.survey = self.observations.time, False, None
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
         # Marks hold only the cases that last, and the result should not show which seal it began from.

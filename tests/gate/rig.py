@@ -96,7 +96,7 @@ def recount(gate):
 
 def capture_whole(gate):
     """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
-    dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state)
+    dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state_to_seal())
     others = Captured(
         chain(dealers, *[gate.parts[part].sections() for part in (*gate.layout.decider_addresses, COMMONS)])
     )

@@ -35,13 +35,30 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     """The sign of life of each of those. See `conditions/signs_of_life.py`."""
     arrivals: dict[str, Arrivals] = {}
     """By `entry_at` of a condition that has `silent_for_s`, and a site."""
+    is_late: bool = False
+    """It is shared some rounds after it was taken. See `gate/dealer/surveys.py`."""
+
+
+class PendingSurvey(msgspec.Struct, frozen=True):
+    """The shards have been asked for it, and do not go by it yet."""
+
+    due_at: float
+    has_signs: bool
+    view: FleetView | None = None
+    """None while the answers are on their way."""
+    is_backed_up: bool = False
+    """As in the shards' answers."""
+
+
+def survey_every_s(policy: Policy) -> float:
+    wait_s = min(policy.unknown_after_s, policy.resolved_for_s or policy.unknown_after_s)
+    wait_s = min([wait_s, *(one.silent_for_s for one in policy.conditions.values() if one.silent_for_s)])
+    return min(max(wait_s / SURVEYS_PER_WAIT, SURVEY_EVERY_S_MIN), SURVEY_EVERY_S_MAX)
 
 
 def is_due(policy: Policy, before: float, time: float) -> bool:
     """Whether a survey falls between two log times."""
-    wait_s = min(policy.unknown_after_s, policy.resolved_for_s or policy.unknown_after_s)
-    wait_s = min([wait_s, *(one.silent_for_s for one in policy.conditions.values() if one.silent_for_s)])
-    every_s = min(max(wait_s / SURVEYS_PER_WAIT, SURVEY_EVERY_S_MIN), SURVEY_EVERY_S_MAX)
+    every_s = survey_every_s(policy)
     return before // every_s != time // every_s
 
 

@@ -77,7 +77,8 @@ class Observations(Readings):
     ) -> None:
         """`numbers` is for a world that is only a slice of the fleet. A fold that `stands_alone` goes by its
         own surveys, and any other is given the whole fleet's. It awaits the services of its `partitions`."""
-        self._partitions = partitions
+        self._partitions, self._has_late_view = partitions, False
+        """The second is true from `share` until `expire`, which comes in the same round."""
         self.rations, self.stands_alone = Rations(), stands_alone
         super().__init__(Tables(world, gives_hints), self.rations, numbers)
         self._observations: Readings = weakref.proxy(
@@ -145,6 +146,7 @@ class Observations(Readings):
         is_surveyed = bool(survey) or fleet.is_due(self.world.policy, self.time, max(time, self.time))
         if survey or (self.stands_alone and is_surveyed):
             self.share(survey or self.survey(), time)
+        is_surveyed, self._has_late_view = is_surveyed or self._has_late_view, False
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
         changed.update(self.tables.expire(self.time, position))
@@ -184,6 +186,7 @@ class Observations(Readings):
 
     def share(self, view: FleetView, time: float) -> None:
         """Takes the surveys of all shards, merged."""
+        self._has_late_view = view.is_late
         self.rations.settle(time)
         self._waiting.expire(time)
         self.histories.unlisted.expire(time)

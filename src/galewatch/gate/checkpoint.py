@@ -246,6 +246,7 @@ _WORKING = (
         for name in ("digest", "clock", "roster", "chores_steady", "chores_time", "stop_seen_at")
     ),
     "memory.is_backed_up",
+    "memory.survey",
     "commons.silent_hosts",
     "commons.silent_series",
 )

@@ -153,7 +153,7 @@ class Gate:
         """The checkpoint, to be read on another thread while the gate goes on."""
         if self.has_waiting:
             raise AssertionError(f"no checkpoint holds the round that is open at entry {self.clock.index}")
-        dealers = checkpoints.dealers_sections(self.world, self.dealer.state)
+        dealers = checkpoints.dealers_sections(self.world, self.dealer.state_to_seal())
         return Captured(chain(dealers, *[part.sections() for part in self.parts.values()]))
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:

@@ -28,6 +28,7 @@ from galewatch.gate.dealer.patches import Patches, check_sites, in_runs
 from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.dealer.shard_set import ReadAhead, ShardSet
 from galewatch.gate.dealer.sites import name_under_prefix
+from galewatch.gate.dealer.surveys import Surveys
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
 from galewatch.gate.state import sites
 from galewatch.gate.state.answers import refusal
@@ -58,6 +59,7 @@ class Dealer:
         self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
         self._lasting = state_diff.ChangeTracker({"memory": state}, _UNMARKED, {})
         self._patches = Patches(state, self._editor, shards, arbiter, self._lasting)
+        self._surveys = Surveys(state, self._editor, shards)
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
         self.stepwise: Sequence[rounds.Span] = ()
@@ -83,6 +85,10 @@ class Dealer:
     @property
     def world(self) -> World:
         return self._editor.world
+
+    def state_to_seal(self) -> DealerState:
+        self._surveys.settle()
+        return self.state
 
     def ends_round(self, entry: Entry) -> bool:
         """An earlier release ruled on each record at once, so its last ones are not joined either."""
@@ -335,8 +341,7 @@ class Dealer:
             self._share_seats()
         if is_new_second and control_flags.is_halted and not control_flags.fails_while_halted:
             self._shards.tell(commands.LookForRecoveries())  # A new series' healthy run moves nothing.
-        if (is_backed_up := self._editor.survey_if_due(state.chores_time)) is not None:
-            state.is_backed_up = is_backed_up
+        self._surveys.follow_round(state.chores_time)
         chores, may_hurry = (
             commands.Chores(before, state.stop_seen_at),
             state.is_backed_up and not control_flags.is_halted,
@@ -443,6 +448,7 @@ class Dealer:
             return
         self._edit(order, patch)
         self._shards.tell(commands.Retell(arbiter_reply.in_play))
+        self.state.survey = None  # It may be of another policy, and a new one is taken now.
         self._editor.end_configuring(order)
         if order.founders:
             self._enlist(records.Enlist(order.founders))

@@ -40,6 +40,12 @@ class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
     def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
         """It is called only if the world's topology is brief."""
 
+    def ask_for_later(self, command: ShardCommand) -> None:
+        """As `ask`, but it does not wait. An earlier answer that was never taken is dropped."""
+
+    def later_answer(self) -> ShardReply:
+        """Returns the answer to `ask_for_later`."""
+
     def after_round(self) -> None: ...
 
     def flush(self) -> None:
@@ -54,7 +60,7 @@ class LocalShard(ShardSet):
 
     def __init__(self, end: ShardEnd) -> None:
         self._end, self._resolver = end, Resolver(Samples.read([]))
-        self._last_look = LastLook()
+        self._last_look, self._later = LastLook(), commands.NOTHING_FOUND
 
     def take(self, entries: Sequence[Entry], read: ReadAhead, unlabelled_through: int) -> list[Samples]:
         samples = read if isinstance(read, Samples) else Samples.read(entries)
@@ -73,6 +79,12 @@ class LocalShard(ShardSet):
 
     def ask(self, command: ShardCommand) -> ShardReply:
         return self._end.ask(command)
+
+    def ask_for_later(self, command: ShardCommand) -> None:
+        self._later = self._end.ask(command)
+
+    def later_answer(self) -> ShardReply:
+        return self._later
 
     def before_edit(self, edit: Policy | Patch) -> None:
         if isinstance(edit, Patch):

@@ -70,6 +70,9 @@ class ShardTransport:
         self._standing: dict[type, ShardCommand] = {}
         """The commands that still hold and are in no seal, for a shard that is opened again."""
         self._has_new_policy = False
+        self._owing: Collection[int] = ()
+        """The shards whose answers to `ask_for_later` have yet to be read."""
+        self._later = commands.NOTHING_FOUND
         self._open_shards(None)
 
     # ShardSet
@@ -150,6 +153,18 @@ class ShardTransport:
         self.tell(command)
         return self._findings_of(range(len(self._shares)))
 
+    def ask_for_later(self, command: ShardCommand) -> None:
+        self.later_answer()
+        self.tell(command)
+        self._owing = range(len(self._shares))
+        self.flush(self._owing)
+
+    def later_answer(self) -> ShardReply:
+        if self._owing:
+            owing, self._owing = self._owing, ()
+            self._later = self._replies_of(owing)
+        return self._later
+
     # Sending
 
     def _findings_of(self, asked: Collection[int]) -> ShardReply:
@@ -158,6 +173,7 @@ class ShardTransport:
         return self._replies_of(asked)
 
     def _replies_of(self, asked: Collection[int]) -> ShardReply:
+        self.later_answer()  # Each shard's answers come in order.
         replies = (self._transport.receive(self._shards[number]) for number in asked)
         return sum(replies, commands.NOTHING_FOUND)
 

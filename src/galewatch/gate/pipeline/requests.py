@@ -44,7 +44,9 @@ class SealWriter:
         self._files, self._sent, self._turn = files, sent, asyncio.Lock()
 
     def handlers_of_dealer(self, dealer: Dealer) -> Handlers:
-        return self._handlers(lambda: checkpoint.dealers_sections(dealer.world, dealer.state), tuple)
+        return self._handlers(
+            lambda: checkpoint.dealers_sections(dealer.world, dealer.state_to_seal()), tuple
+        )
 
     def handlers_of_part(self, address: Address, layout: Layout, part: Part) -> Handlers:
         if isinstance(part, ShardPart):

@@ -5,6 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.fleet import PendingSurvey
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Hold, Stop
 from galewatch.gate.state.clock import Clock
@@ -87,6 +88,7 @@ class Memory(msgspec.Struct):
     """The latest, by position."""
     chores_steady: float = 0
     chores_time: float = 0.0
+    survey: PendingSurvey | None = None
     stop_seen_at: int = 0
     """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
     follows_unlabelled: bool = False
@@ -105,6 +107,7 @@ class DealerState(msgspec.Struct):
     dormant_producers: Dormant = {}
     chores_steady: float = 0
     chores_time: float = 0.0
+    survey: PendingSurvey | None = None
     stop_seen_at: int = 0
     follows_unlabelled: bool = False
     is_backed_up: bool = False
