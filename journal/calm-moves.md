@@ -70,6 +70,6 @@ A worker of the whole fleet, in the first ordinary seconds of a recorded storm, 
 - **An ordinary day is not calm.** The brief's fleet has 20 decisions, 9 deploys and about 85 readings of needs a second. Needs, notices and verdicts are about a third of a shard, and their profile is as flat as it was.
 - **A healthy deploy is no cheaper.** Its verdict was already the unanimous one. Its notice still derives a timeline, and resets each instance's rows in every table, which keeps them full for five samples.
 - A unanimous verdict is taken again in full when the next deploy comes, which is 3% of a gate in a storm. A verdict that waits for its turn relies on that to take in late samples, so it cannot simply be skipped.
-- **A survey is still a barrier.** It takes a shard 2 ms every five seconds, and the dealer's wait was not measured. To share it a second later would change when heartbeats fire, and would put a pending survey into seals.
+- **A survey is a barrier only up to 100,000 services.** At 100 times the brief's fleet, on 25 machines, the dealer spent 31% of its time waiting for 22 shards. A larger fleet's dealer now asks, goes on, and shares the answers a second or two later (`gate/dealer/surveys.py`). Heartbeats fire that much later, and a seal waits for answers on their way. The gain has not been measured.
 - A service whose version is scraped has a notice every minute, so its moves are never calm. They gain only step 1.
 - Workers, and shards for services that list their instances, still describe each patch before the evidence sees that it is calm. That way a move cost 71 µs where the direct one cost 44.
