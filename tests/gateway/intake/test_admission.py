@@ -12,7 +12,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.gateway.intake import admission, intake, window
 from galewatch.gateway.intake.admission import WAIT_S_MAX, Admission
-from galewatch.gateway.intake.costs import Cost
+from galewatch.gateway.intake.costs import Cost, cost_of_patch
 from galewatch.log.entries import Appended, BatchStored
 from galewatch.replica import api
 from galewatch.replica.server.feeder import Feeder
@@ -229,6 +229,13 @@ def overloaded():
     return core
 
 
+def test_a_large_fleets_patches_pass_the_samples_that_wait_until_they_alone_fill_the_window():
+    (core := Admission()).resize(26_000_000, 40)
+    assert stored(core, 1_000_000, 0) and not stored(core, 100_000, 0)
+    waits = [core.admit("inventory", cost_of_patch(300), step / 500).is_waiting for step in range(1000)]
+    assert not any(waits[:700]) and all(waits[800:])
+
+
 def test_two_long_folds_with_a_rest_between_them_are_no_overload():
     core = Admission()
     for sent_at, folded_at in (0, 3), (20, 24):
@@ -271,7 +278,9 @@ def test_whatever_the_gates_do_every_request_is_settled_once_in_time_and_in_its_
     waiting, admitted_at, fold_chance = set(), defaultdict(float), draw.choice([0, 0.02, 0.2])
     for step in range(3000):
         now += draw.uniform(0, 0.05)
-        ticket = core.admit(draw.randrange(6), Cost(int(10 ** draw.uniform(0, 5.7))), now)
+        ticket = core.admit(
+            draw.randrange(6), Cost(int(10 ** draw.uniform(0, 5.7)), is_patch=step % 3 == 0), now
+        )
         waiting.add(ticket)
         settled = [] if ticket.is_waiting else [ticket]
         if core.window.probes and draw.random() < fold_chance:

@@ -3,6 +3,7 @@
 Each batch of evidence and each patch has one `Cost`, and is classified once:
 
     small   Its sender is among those that want least (`shares.py`). It goes in at once.
+    patch   It goes ahead of samples, which cost more if the inventory lacks what they name.
     bulk    It goes in when the window has room (`window.py`). Senders take turns by the work that they bring.
 
 An order does not come here at all, so nothing holds up a stop.
@@ -51,6 +52,7 @@ class Ticket(msgspec.Struct, eq=False, gc=False):
     work: int
     since: float
     is_small: bool
+    is_patch: bool
     is_waiting: bool = False
     refusal: str | None = None
 
@@ -120,12 +122,14 @@ class Admission:
         """If the ticket waits, a later call of `settle` returns it."""
         size = cost.work + cost.detail_bytes // DETAIL_BYTES_PER_SAMPLE
         is_small = self._shares.take(sender, size, now) and sender not in self._queues
-        ticket, window = Ticket(sender, cost.work, now, is_small), self.window
+        ticket, window = Ticket(sender, cost.work, now, is_small, cost.is_patch), self.window
         if cost.text_bytes and not self._take_text(sender, cost.text_bytes, now):
             ticket.refusal = TOO_MUCH_TEXT.format(self._text_bytes_per_s / 1e6)
             return ticket
         if window.offer(cost.work, now):
             self._resize_reserve()
+        if cost.is_patch and sender not in self._queues and window.admit_ahead(cost.work, now):
+            return ticket
         if is_small or (not self._queues and window.has_room(cost.work, now)):
             window.admit(cost.work, now, is_paced=not is_small)
             return ticket
@@ -147,6 +151,9 @@ class Admission:
     def settle(self, now: float) -> list[Ticket]:
         """Returns the tickets that wait no longer. Call it after `observe`, and often while any wait."""
         settled, window, turns, arrivals = [], self.window, self._turns, self._arrivals
+        for queue in list(self._queues.values()):
+            while queue and queue[0].is_patch and window.admit_ahead(queue[0].work, now):
+                settled.append(self._end_wait(queue, now))
         while turns and (not turns[0][2] or window.has_room(turns[0][2][0].work, now)):
             turn, _, queue = heapq.heappop(turns)
             if queue:

@@ -51,10 +51,11 @@ class Cost(msgspec.Struct, frozen=True, gc=False):
     """Those of them that are neither labels nor names."""
     statements_s: Mapping[str, float] | None = None
     """A gate's time for its facts and deploy notices, by role."""
+    is_patch: bool = False
 
 
 def cost_of_patch(size: int) -> Cost:
-    return Cost(PATCH_WEIGHT + size)
+    return Cost(PATCH_WEIGHT + size, is_patch=True)
 
 
 class Estimate(NamedTuple):

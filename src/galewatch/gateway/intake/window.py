@@ -54,6 +54,8 @@ class Probe(NamedTuple):
     stored: int
     """All the work that the gateway had stored by then."""
     unfolded: int
+    ahead: int
+    """All the work of patches that had gone ahead by then."""
 
 
 class FoldWindow:
@@ -62,11 +64,12 @@ class FoldWindow:
         self.probes = deque[Probe]()
         """Those that have yet to be folded."""
         self.is_overloaded = False
-        self._admitted = self._stored = 0
+        self._admitted = self._stored = self._ahead = 0
         """Totals of work. What was admitted and could not be stored is taken out again."""
         self._log_index = self._position = 0
-        self._probed = self._folded = Probe(-math.inf, 0, 0, 0, 0)
+        self._probed = self._folded = Probe(-math.inf, 0, 0, 0, 0, 0)
         self._folded_at = self._waited_at = self._rests_until = self._paced_until = -math.inf
+        self._ahead_paid_at = -math.inf
         self._rates = deque[tuple[float, float]]()
         """When each of the last few probes was folded, and the rate that it showed."""
         self._best_per_s = self._usual_per_s = self._clusters_per_s = self._owed = 0.0
@@ -96,6 +99,19 @@ class FoldWindow:
             return now >= self._paced_until and (work <= self.largest or lag_s > HUNG_S)
         width = self._width
         return unfolded + min(work, width / 2) < width and (work <= width or now >= self._rests_until)
+
+    def admit_ahead(self, work: int, now: float) -> bool:
+        """Admits a patch if the unfolded patches alone leave room for it, and returns whether it did.
+
+        Each second, only one burst's worth goes ahead. So a flood of patches takes its turns like any other.
+        """
+        paid_at = max(self._ahead_paid_at, now - 1) + work / self._burst
+        if paid_at > now or self._ahead - self._folded.ahead + work > self._width:
+            return False
+        self._ahead_paid_at = paid_at
+        self._ahead += work
+        self._admitted += work
+        return True
 
     @property
     def _width(self) -> float:
@@ -145,7 +161,7 @@ class FoldWindow:
 
     def begin_probe(self, now: float) -> None:
         unfolded = self._admitted - self._folded.stored
-        self._probed = Probe(now, self._log_index, self._position, self._stored, unfolded)
+        self._probed = Probe(now, self._log_index, self._position, self._stored, unfolded, self._ahead)
         while self.probes and self.probes[-1].log_index > self._log_index:
             self.probes.pop()  # The log was restored, and may never have that entry.
         self.probes.append(self._probed)
