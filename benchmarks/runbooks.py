@@ -63,7 +63,7 @@ def adapted(path, default, suffix, is_fed, has_own_signals):
         if metric and not has_own_signals:  # Its own stays declared, since even an idle signal has a cost.
             condition["signal"], metric = metric, None
         kept = {field: signal[field] for field in ("of", "rate_s") if field in signal}
-        signals[name] = kept | {"metric": metric or "never_sent"}
+        signals[name] = kept | {"metric": metric or f"never_sent_of_{signal['of']}"}
     for action in runbook["actions"].values():
         action.pop("actuator", None)
     return runbook

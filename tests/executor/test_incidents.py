@@ -98,17 +98,31 @@ def test_a_second_faulty_host_opens_an_incident_only_for_those_whom_it_concerns(
     world.run(story())
 
 
-def test_a_storm_opens_an_incident_a_minute_at_most_and_leaves_one_open(world):
-    hosts = [f"x{number}" for number in range(100)]
+async def fail_a_protected_host_each_second(world, rack_count):
+    hosts = [
+        {"id": f"x{number}", "rack": f"r{number % rack_count}", "protected": True} for number in range(100)
+    ]
+    set_duty(world, where=["page=protected"])
+    world.rig.patch(hosts=hosts)
+    for host in hosts:
+        world.rig.fail(host["id"])
+        await world.wait(1)
 
+
+def test_a_storm_opens_an_incident_a_minute_at_most_and_leaves_one_open(world):
     async def story():
-        set_duty(world, where=["page=protected"])
-        world.rig.patch(hosts=[{"id": host, "rack": "r0", "protected": True} for host in hosts])
-        for host in hosts:
-            world.rig.fail(host)
-            await world.wait(1)
+        await fail_a_protected_host_each_second(world, rack_count=100)
         assert len(world.opened) == 3  # At once, after 10 s, and a minute later.
         assert world.incidents == [INCIDENT]
+
+    world.run(story())
+
+
+def test_a_storm_in_one_rack_is_paged_once_more_and_leaves_only_the_racks_page_open(world):
+    async def story():
+        await fail_a_protected_host_each_second(world, rack_count=1)
+        assert len(world.opened) == 2  # At once, and when the fifth host fails.
+        assert [page_key for _, _, page_key in world.incidents] == ["incident 1"]
 
     world.run(story())
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.gateway.intake import statements
+from galewatch.gateway.intake import costs
 from galewatch.log.raft.ration import StatementRation
 from galewatch.log.requests import Declined
 from tests.log.test_slow_leaders import gives_way, linked
@@ -23,7 +23,7 @@ def test_417_a_narrow_leader_gives_way_whatever_its_followers_disks(sync_s):
 def test_434_each_machine_takes_3000_new_versions_a_second(machines):
     book, work_s = (
         StatementRation().book,
-        {"deploy": 1000 * (statements.WORK_S["deploy"] + statements.NEW_VERSION_S)},
+        {"deploy": 1000 * (costs.WORK_S["deploy"] + costs.NEW_VERSION_S)},
     )
     times = [third / 3 for third in range(180) for _ in range(machines)]
     assert not any(isinstance(book(work_s, time), Declined) for time in times)
