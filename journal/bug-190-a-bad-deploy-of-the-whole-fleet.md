@@ -66,4 +66,4 @@ one that went on failing waited behind all the others, for up to 150 s, with the
 
 **The 150 s remain if the whole fleet stays failing,** and that is not only for lack of cores. With no rations, a gate in process took 2.4 s of CPU time to open 8,000 slots (load average 85), so 40,000 would take 12 s,
 in which nothing else is decided. Replicas vote on about 500 a second, so they would need 80 s. But once the default budget's 4,000 are taken, the other 36,000 only wait to be told `blocked`, which takes no votes.
-They could go several times as fast if the shards knew that the budget is full. Nothing flows from the arbiter to the shards, and that was not built.
+They could go several times as fast if the shards knew that the budget is full. That was later built, as [extra turns](extra-turns.md).

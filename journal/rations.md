@@ -28,5 +28,5 @@ What follows from an entry can be put off only where that cannot make an action 
 **A wrong guess.** Verdicts were already limited to 200 a step. But every report is a step, so that allowed thousands a
 second. A bound must be by log time.
 
-**Not built.** A window of open slots would follow the replicas' real pace, where a fixed rate cannot. It needs the arbiter
-to tell the partitions, and nothing flows that way.
+**Built later,** as [extra turns](extra-turns.md). A window of open slots would follow the replicas' real pace, where a fixed rate cannot. It needs the arbiter
+to tell the partitions, and nothing then flowed that way.
