@@ -124,4 +124,7 @@ The checker already allowed that such samples may make a run. But when it asked 
 The test that a late cancellation is no veto still had a cancellation between the claim and the result, which the manual makes a veto. It now cancels after the action has ended.
 
 A model-run reviewer accepted both changes. Seeds 0 to 3 have 41,125 cases before and after, and two violations before and none after. A run that began half a second before the last action ended is still caught.
-It found two small faults, which no seed has shown and which remain. The date is that of the whole bad stretch, where the fewest samples that make a run would do, so a false alarm is possible. And the date is never forgotten, so it can vouch for a later doubt.
+It found two small faults, which no seed had shown. The date was that of the whole bad stretch, where the fewest samples that make a run would do, so a false alarm was possible. And the date was never forgotten, so it could vouch for a later doubt.
+
+Seed 7 later showed the first. A `reroute` was refused at 294 s. The old address had bad rates every 4 s from 284 s to 304 s, and the new one had its first at 332 s. So the samples of 300, 304 and 332 s made a run after the refusal, and the gate rightly acted again, but the checker dated that run 284 s.
+It now takes the fewest samples, as it does at one address, and forgets the date when a whole run ends its doubts. Seeds 0 to 7 had two violations before, both of that decision, and have none after.

@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from galewatch.backtest.rehearsal import UNERRING
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.reasoner import SeededReasoner
+from galewatch_lab.check.evidence.conditions import Fold, State
+from galewatch_lab.check.evidence.stretch import Happened
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.record import Record, Telemetry
 from tests.check.scraped import INTERVAL_S, POLICY, Scraped, rehearse_scrapes
@@ -64,6 +66,29 @@ def test_an_undo_that_only_up_could_justify_is_caught_if_none_was_sent(undo):
         return any(each.check == "ADMISSIBLE" and undo in each.evidence for each in violations)
 
     assert any(map(is_caught, SEEDS))
+
+
+@pytest.mark.parametrize(("interval_s", "first_date"), [(INTERVAL_S, 300), (17, 296)])
+def test_a_run_across_a_move_is_as_old_as_the_fewest_samples_that_make_it(interval_s, first_date):
+    """So it is grounds for another action only if the last one had ended by then."""
+    fold = Fold(POLICY.conditions["host_faulty"], [])
+    fold.set_interval(interval_s)
+    fold.may_fire_by([304, 300, 296, 292, 288, 332], position=1)
+    assert fold.has_run_since(first_date, surely=False)
+    assert not fold.has_run_since(first_date + 1, surely=False)
+    assert not fold.has_run_since(first_date, surely=True)
+
+
+def test_a_run_across_a_move_vouches_for_no_doubt_that_follows_a_recovery():
+    happened = []
+    fold = Fold(POLICY.conditions["host_faulty"], happened)
+    fold.may_fire_by([304, 300, 332], position=1)
+    happened += [Happened(date, date, "sample", 0) for date in (336, 340, 344)]
+    fold.refold(0)
+    happened.append(Happened(400, 400, "silence"))
+    fold.refold(3)
+    fold.doubt(State.FIRING, position=401)
+    assert not fold.has_run_since(300, surely=False)
 
 
 def reported_on_by(*clusters):

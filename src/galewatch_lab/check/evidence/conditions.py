@@ -193,11 +193,16 @@ class Fold:
         return self.undos_wait is Veil.NONE if surely else self.undos_wait is not Veil.SURE
 
     def may_fire_by(self, dates: list[float], position: int) -> None:
-        """Bad samples of these dates, some from the address that its exporter has left, may make a run."""
+        """Bad samples of these dates, some from the address that its exporter has left, may make a run.
+
+        As at one address, the run consists of the fewest samples that end with the newest.
+        """
         needed, span_s = self._runs[State.FIRING]
-        if self.state is not State.FIRING and len(dates) >= needed and max(dates) - min(dates) >= span_s:
+        newest_first = sorted(dates, reverse=True)
+        starts = [date for date in newest_first[needed - 1 :] if newest_first[0] - date >= span_s]
+        if self.state is not State.FIRING and starts:
             self.doubt(State.FIRING, position)
-            self._moved_run_from = min(dates)
+            self._moved_run_from = starts[0]
 
     def _fired(self, reading: _Reading) -> Fired:
         return Fired(reading.fired, is_sure=not self._doubted_at or self._doubted_at < reading.onset)
@@ -433,6 +438,7 @@ class Fold:
             and self._first_of_run(len(readings) - 2) > self._doubted_at
         ):
             self._doubts, self._fired_before_edit, self._is_blurred = _NO_DOUBT, False, False
+            self._moved_run_from = -math.inf
             return True
         return readings[-1].state is not before.state
 
