@@ -46,7 +46,7 @@ With 40,000 services on those cores the workers lagged throughout, and most slot
 
 The goal of 15 s is missed, and two stretches that cannot overlap account for that.
 
-1. **The budget takes 10.5 s to fill.** No need may be called blocked before then. Replicas vote on 450 rollbacks a second, since a worker makes 500 surveys a second and is nearly full doing so. Surveys take 47% of its time.
+1. **The budget takes 10.5 s to fill.** No need may be called blocked before then. Replicas vote on 450 rollbacks a second, since a worker makes 500 surveys a second and is nearly full doing so. Surveys take about half of its time.
 2. **The other 34,000 take a gate about 450 µs each** at this load, so 15 s, and perhaps half of that on an idle host. At this size the gate is one process. The profile is flat: the reading 36%, the verdict 22%, the decider 35% and the commons 5%.
 
 So expect 18 to 26 s on real processes. The same 4,000 votes in 7 s, and two shards beside the decider, would meet the goal.
