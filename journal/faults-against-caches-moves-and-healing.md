@@ -28,7 +28,7 @@ It showed in the log of a healed member, as `its shard #1 on n1 is out of reach`
 | Caches | The five members went back by 4 s, three times, while five other machines and their caches ran on. Successive batches had nearly the same shape | No failed shard, no disagreement, and no action twice |
 | Moves | 25 seeds of 600 patches against the decoded path, and 6 simulated seeds with restarts. Names had NUL bytes, 31, 32, 256 or 1,024 characters, and four-byte characters, and some versions were empty | The same worlds, cuts and seals |
 | Moves | 430 such patches with shuffled keys, over HTTP, while machines were killed and wiped | Each answer, and all five inventories, as a plain `World` gives them |
-| Moves and calm rows | Gates, dealers, deciders, feeders and shards killed and members wiped, at 150 patches a second with rollouts, orders and a runbook. Then both kinds of restore | Judged twice. One run kept all. In the other, at a load of 130, five actions were late, and the second restore was not ready within 60 s |
+| Moves and calm rows | Gates, dealers, deciders, feeders and shards killed and members wiped, at 150 patches a second with rollouts, orders and a runbook. Then both kinds of restore | Judged twice. In 130 s at a load of 90 to 155, five actions were late, and the second restore was not ready within 60 s. A later run of 90 s kept all. Crowding is the likely cause, and is not proved |
 | Upgrade from 0.9.0 | Straight on five machines, and on ten. Half done on six | No wrong answer in any. The first met every limit, with a gauge of 74 ms. The others were late, with gauges of 175 and 728 ms |
 | Snapshots and TLS | 9,000 producers. While the snapshot had updates, the leader was killed, wiped, or had its snapshot truncated or a bit flipped, and then all were killed | All 9,975 batches read back once. Every small one got its first answer when sent again |
 | Healing | All five first members lost in turn, three of them while leading. Then a power cut with the old folders, and a wipe | Judged, and all kept. Each took 21 to 31 s with `heal_after_s` at 10 |
