@@ -79,7 +79,7 @@ The folder grew by about 220 lines, where I had meant to delete 400. Fair queuei
 ## What is left
 
 - The first second still goes in by a fixed width, so a cluster at a twelfth of the load is stale for 10 s. Bugs 436 and 1061 keep their expected failures.
-- A delay of 1.2 s that is no queue is taken for one in a storm. The window falls to a seventh, and takes half a minute to grow back.
+- At a hundred times this design collapsed. [A delay that is no queue](a-delay-that-is-no-queue.md) has the causes and what changed.
 - Open slots take room from the window only in an overload. No run shows what that adds.
 - The simulator gives computing no time, so it has no place for this. The model of the gates stands in for it.
 - A sender's share of text is for each gateway, so one that uses five gets five shares.

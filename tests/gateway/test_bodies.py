@@ -108,7 +108,7 @@ async def until_held(transfers, size):
         await asyncio.sleep(0.01)
 
 
-def test_uploads_are_charged_for_what_came_and_give_way_once_they_stall():
+def test_uploads_are_charged_for_what_came_and_give_way_once_they_stall(caplog):
     head = b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % (4 * MIB)
 
     async def run():
@@ -122,6 +122,7 @@ def test_uploads_are_charged_for_what_came_and_give_way_once_they_stall():
             assert b" 503 " in await next(asyncio.as_completed([one.readline() for one in stalled]))
 
     asyncio.run(run())
+    assert "Unhandled exception" not in caplog.text
 
 
 def test_readers_that_stall_give_way_to_one_that_reads_and_are_dropped_in_the_end(monkeypatch):

@@ -114,7 +114,7 @@ def test_refusals_end_with_the_overload():
 
 
 @pytest.mark.parametrize("times", [1, 10])
-@pytest.mark.parametrize("pause_s", [2, 20, 1000])
+@pytest.mark.parametrize("pause_s", [2, 5, 20, 1000])
 def test_ordinary_load_is_taken_by_gates_that_pause_or_hang(pause_s, times):
     cluster = Cluster(150_000 * times, (10, 10 + pause_s), series=times * window.BURST_MIN)
     assert not cluster.run([(1200 * times, 10, END_S)] * 5).refused
@@ -234,6 +234,16 @@ def test_a_large_fleets_patches_pass_the_samples_that_wait_until_they_alone_fill
     assert stored(core, 1_000_000, 0) and not stored(core, 100_000, 0)
     waits = [core.admit("inventory", cost_of_patch(300), step / 500).is_waiting for step in range(1000)]
     assert not any(waits[:700]) and all(waits[800:])
+
+
+def test_a_sender_that_waited_in_vain_has_one_body_read_and_the_rest_refused_unread():
+    core = Admission()
+    assert stored(core, window.BURST_MIN, 0) and not stored(core, 400_000, 0)
+    assert not core.refusal_unread("flood", 1000, 1)
+    assert core.settle(WAIT_S_MAX)[0].refusal
+    assert not core.refusal_unread("flood", 1000, WAIT_S_MAX) and not stored(core, 400_000, WAIT_S_MAX)
+    assert core.refusal_unread("flood", 1000, WAIT_S_MAX) == admission.OVERLOADED
+    assert not core.refusal_unread("other", 1000, WAIT_S_MAX)
 
 
 def test_two_long_folds_with_a_rest_between_them_are_no_overload():

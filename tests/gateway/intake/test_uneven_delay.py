@@ -72,7 +72,12 @@ class Uneven(Cluster):
 
 @pytest.mark.parametrize(
     "scene",
-    [{"seed": 0}, {"seed": 1, "largest": 40_000}, {"seed": 0, "stalls_s": (0, 0), "delays_s": (1.2, 1.2)}],
+    [
+        {"seed": 0},
+        {"seed": 0, "stalls_s": (0, 0.5), "delays_s": (0.8, 1.2), "largest": 40_000},
+        {"seed": 1, "largest": 40_000},
+        {"seed": 0, "stalls_s": (0, 0), "delays_s": (1.2, 1.2)},
+    ],
 )
 def test_a_cold_start_at_full_rate_is_taken_whole_and_its_backlog_is_worked_off(scene):
     cluster = Uneven(1.3 * LOAD_PER_S, **scene).storm()

@@ -109,25 +109,35 @@ async def _receive(request: web.Request, limit: int) -> bytes:
     if stream.is_eof() and stream.total_bytes <= limit:
         return stream.read_nowait()  # A small body comes with its headers, and needs no timer.
     chunks: list[bytes] = []
+    deadline, is_cut_off = asyncio.timeout(UPLOAD_PATIENCE_S), False
 
     def cut_off() -> None:
+        """The stream stays sound, because the server reads the rest of it after the answer."""
+        nonlocal is_cut_off
+        is_cut_off = True
         chunks.clear()
-        stream.set_exception(Unavailable("overloaded: too many bodies are arriving, or this one stalled"))
+        if not deadline.expired():
+            deadline.reschedule(0)
 
     try:
-        with uploads.open(cut_off) as upload:
-            async with asyncio.timeout(UPLOAD_PATIENCE_S):
-                while chunk := await stream.readany():
+        async with deadline:
+            with uploads.open(cut_off) as upload:
+                while not is_cut_off and (chunk := await stream.readany()):
                     chunks.append(chunk)
                     if (size := size + len(chunk)) > limit:
                         raise _too_large(limit)
                     uploads.moved(upload, len(chunk))
                     uploads.hold(upload, size)
-        if error := stream.exception():  # It was cut off just as its last bytes came.
+        if error := stream.exception():
             raise error
-        return b"".join(chunks)
+        if not is_cut_off:
+            return b"".join(chunks)
+    except TimeoutError:
+        if not is_cut_off:
+            raise
     finally:
         chunks.clear()  # A stream keeps its exception, and that keeps this frame.
+    raise Unavailable("overloaded: too many bodies are arriving, or this one stalled")
 
 
 def inflate(body: bytes, encoding: str, limit: int) -> bytes:

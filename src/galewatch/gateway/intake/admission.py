@@ -81,16 +81,20 @@ class Admission:
         self.window.resize(series, gateways)
 
     def refusal_unread(self, sender: Hashable, size: int, now: float) -> str | None:
-        """Returns why a body of this size would be read or parsed in vain, if it would."""
+        """Returns why a body of this size would be read or parsed in vain, if it would.
+
+        A sender whose last request waited in vain needs only one more in the queue to keep its place.
+        """
         window, refusal = self.window, None
         held_bytes = self._held_bytes + size + HELD_BYTES_EACH
         is_stale = window.is_overloaded and window.lag_s(now) > STALE_S + WAIT_S_MAX
-        if not (is_stale or held_bytes > HELD_BYTES_MAX or sender in self._text_paid_at):
+        is_backed_up = sender in self._passed_over and sender in self._queues
+        if not (is_stale or is_backed_up or held_bytes > HELD_BYTES_MAX or sender in self._text_paid_at):
             return None
         is_small = self._shares.is_small(sender, now)
         if held_bytes > HELD_BYTES_MAX + is_small * HELD_BYTES_RESERVED:
             refusal = NO_MEMORY
-        elif is_stale and not is_small and not window.has_room(0, now):
+        elif is_backed_up or (is_stale and not is_small and not window.has_room(0, now)):
             refusal = OVERLOADED
             window.note_wait(now)
         elif self._text_paid_at.get(sender, now) > now:
@@ -153,7 +157,8 @@ class Admission:
         settled, window, turns, arrivals = [], self.window, self._turns, self._arrivals
         for queue in list(self._queues.values()):
             while queue and queue[0].is_patch and window.admit_ahead(queue[0].work, now):
-                settled.append(self._end_wait(queue, now))
+                settled.append(ticket := self._end_wait(queue, now))
+                self._passed_over.discard(ticket.sender)
         while turns and (not turns[0][2] or window.has_room(turns[0][2][0].work, now)):
             turn, _, queue = heapq.heappop(turns)
             if queue:

@@ -11,7 +11,7 @@ The gates are in one of three states:
     overloaded  They work, and still lose ground. Only the measured window goes in, until nobody waits.
 
 A long delay need not be a queue. If the gates fold less when the window narrows, they are *far*: their delay
-comes from stalls and hops, and holding work back only starves them. The aim is wider until a probe is quick.
+comes from stalls and hops, and holding work back only starves them. They get a wider aim.
 
 This module does no IO and reads no clock.
 """
@@ -69,7 +69,7 @@ class FoldWindow:
         self._log_index = self._position = 0
         self._probed = self._folded = Probe(-math.inf, 0, 0, 0, 0, 0)
         self._folded_at = self._waited_at = self._rests_until = self._paced_until = -math.inf
-        self._ahead_paid_at = -math.inf
+        self._ahead_paid_at = self._met_aim_at = -math.inf
         self._rates = deque[tuple[float, float]]()
         """When each of the last few probes was folded, and the rate that it showed."""
         self._best_per_s = self._usual_per_s = self._clusters_per_s = self._owed = 0.0
@@ -172,13 +172,15 @@ class FoldWindow:
         delay_s, work = now - probe.time, probe.stored - before.stored
         span_s = max(probe.time - before.time, PROBE_GAP_S)
         self._measure_rates(probe, now)
+        self._judge_distance(delay_s, now)
         self._folded, self._folded_at = probe, now
         self._owed = DECISION_WEIGHT * decisions_owed / self._gateways * (delay_s > self._aim_s)
         if delay_s > STALE_S:
             self._rests_until = now + min(delay_s, REST_S_MAX)
         is_late = delay_s > self._late_s
         if is_late or (self._ground_lost is not None and now - self._waited_at <= CALM_S):
-            self._ground_lost = max(0, (self._ground_lost or 0) - work)
+            lost = 0 if self._ground_lost is None else self._ground_lost - work
+            self._ground_lost = lost if is_late else max(0, lost)  # Ground that is regained excuses a falter.
         else:
             self.is_overloaded, self._ground_lost = False, None
         if not is_late:
@@ -198,7 +200,12 @@ class FoldWindow:
         kept = math.exp((self._folded_at - now) / BEST_OF_S)
         self._clusters_per_s = kept * self._clusters_per_s + positions / max(BEST_OF_S, now - self._folded_at)
         self._clusters_peak_per_s = max(self._clusters_peak_per_s * self.is_overloaded, self._clusters_per_s)
-        if self._clusters_per_s < BUSY * self._clusters_peak_per_s:
-            self._is_far = True
-        if now - probe.time < AIM_S / 2:
+
+    def _judge_distance(self, delay_s: float, now: float) -> None:
+        """Far gates count as near again once a probe is quick, or the wide aim has left a standing queue."""
+        if not self._is_far or delay_s <= self._late_s:
+            self._met_aim_at = now
+        if delay_s < AIM_S / 2 or now - self._met_aim_at > FAR_BEST_OF_S:
             self._is_far, self._clusters_peak_per_s = False, 0.0
+        elif self._clusters_per_s < BUSY * self._clusters_peak_per_s:
+            self._is_far = True
