@@ -40,6 +40,9 @@ On real processes, five machines shared six busy cores, so only 10,000 services 
 
 With 40,000 services on those cores the workers lagged throughout, and most slots were escalated, with 1,145 rollbacks in 75 s. Needs left the lines no faster than the ration. **The whole fleet has not been run on enough cores.**
 
+Gates with two shards in their own processes were starved too, at a load average of 120 to 167. In the one run that was metered, the whole cluster got 2.6 cores. In three runs of 7,000 to 10,000 services nearly every slot was escalated,
+unrelated drains waited 15 to 48 s, and needs left the lines at about the ration's pace. There was no control without the change. Under a stop, which takes no votes, 9,000 were all blocked within 20 s, and the last 2,000 in 2 s.
+
 `benchmarks/causes.py --seeds 1-6` gives the same results with and without the change: 0 of 119 innocent deploys rolled back, and 0 of 30 guilty ones missed. Its fleet seldom backs a line up. With the ration cut to one turn in each partition, extra turns were considered 550 times, and the results were again the same.
 
 ## The limit
