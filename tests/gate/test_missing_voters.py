@@ -76,6 +76,29 @@ def test_groups_move_at_once_and_for_good_if_most_zones_lose_them(ten, lost, mov
         assert placed_on(ten) == WORKERS[:moved] + REASONING[moved:]
 
 
+def start_loading(rig, names):
+    for name in names:
+        rig.record(records.Join(name, "restarted"))
+        rig.record(records.Report(name, "restarted", 1, prefix=0, is_loading=True))
+
+
+@pytest.mark.parametrize("loading", [1, 4])
+def test_3700_groups_move_at_once_from_machines_that_died_while_they_loaded(ten, loading):
+    lost = max(3, loading)
+    start_loading(ten, REASONING[:loading])
+    hear(ten, 6, WORKERS + REASONING[lost:])
+    assert placed_on(ten) == WORKERS[:lost] + REASONING[lost:]
+
+
+def test_3700_groups_move_at_once_if_only_the_members_return_from_an_outage(ten):
+    ten.wait(2)
+    start_loading(ten, WORKERS)
+    for name in WORKERS:
+        ten.record(records.Join(name, "s"))
+    hear(ten, 6, WORKERS)
+    assert placed_on(ten) == WORKERS
+
+
 def test_a_pause_of_the_log_moves_no_group(ten):
     before = ten.gate.memory.roster.placements
     ten.wait(8)

@@ -17,6 +17,7 @@ from galewatch.gate.state.roster import GONE_AFTER_S, LOADING_S_MAX, STUCK_AFTER
 from tests.scale.test_roster import machine
 
 GROUPS, MACHINES, CREW = [f"g{number}" for number in range(840)], 25, 7
+SERVICES = 1_200_000
 FAIR = len(GROUPS) // ((MACHINES // ZONES - 1) * CREW)
 OPENING_S, LOADING_S = 4, 25
 """For a fair share: in the feeder, which takes one worker at a time, and then in the worker."""
@@ -44,7 +45,7 @@ class Cluster:
             self.clock.steady += 1
             for name in list(self.roster.workers):
                 self._step(name)
-            if self.roster.give_up_on_silent(self.clock) or self.clock.steady % PLACE_EVERY_S == 0:
+            if self.roster.give_up_on_silent(self.clock, SERVICES) or self.clock.steady % PLACE_EVERY_S == 0:
                 self.roster.place(GROUPS, self.clock)
 
     def _step(self, name):

@@ -335,7 +335,8 @@ class Dealer:
             self.clock.steady,
         )
         state.chores_steady, is_new_second = now, before // 1 != now // 1
-        is_short = is_new_second and self.roster.give_up_on_silent(self.clock)
+        services = len(self.world.targets["service"])
+        is_short = is_new_second and self.roster.give_up_on_silent(self.clock, services)
         if is_short or before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.roster.place(self.world.groups, self.clock)
             self._share_seats()

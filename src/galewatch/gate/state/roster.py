@@ -9,7 +9,8 @@ Invariants:
 - A group that moves is silent while its new worker loads beliefs. So zones take turns, and a group loses one
   voice at a time however many machines come or go at once.
 - In a large fleet a move makes its workers load afresh, for minutes. So loading never causes a move: a worker
-  that is starting or loading keeps its groups, and a zone that is loading is not balanced.
+  that is starting or loading keeps its groups, and a zone that is loading is not balanced. In a smaller fleet
+  a machine that has fallen wholly silent gets no such patience, since a move keeps decisions in time.
 """
 
 import heapq
@@ -39,6 +40,8 @@ RESIZING_S_MAX = 10.0
 """After one machine has added workers, its zone waits so long for the others to do the same."""
 SHORT_FOR_S = 2.0
 """If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
+SLOW_LOADING_SERVICES = 200_000
+"""With more services than this, loading takes so long that no move could keep a decision in time."""
 TURN_S_MAX = 60.0
 """The longest that a zone's move waits for the workers of the last move to vote again, unless they load."""
 IMBALANCE_MAX = 1.25
@@ -247,16 +250,21 @@ class Roster(msgspec.Struct):
         """Of the workers that are voting."""
         return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
 
-    def give_up_on_silent(self, clock: Clock) -> bool:
+    def give_up_on_silent(self, clock: Clock, services: int) -> bool:
         """Call it about once a second. Returns whether groups must be placed now, for decisions to go on.
 
         After a pause of the log every worker seems silent. So it is the shortage that must last, and not the
-        silence. A worker that is starting may well be silent for seconds, and no other would be quicker.
+        silence. A worker that is starting may well be silent for seconds. It is spared while its machine is
+        heard, and always in a fleet so large that no other worker would be quicker.
         """
+        is_large = services > SLOW_LOADING_SERVICES
+        alive = {worker.machine.name for worker in self.workers.values() if worker.is_heard(clock)}
         silent = [
             worker
             for worker in self.workers.values()
-            if worker.groups and not (worker.is_heard(clock) or worker.is_starting)
+            if worker.groups
+            and not worker.is_heard(clock)
+            and not (worker.is_starting and (is_large or worker.machine.name in alive))
         ]
         is_short = len(silent) > ZONES // 2 and (
             max(Counter(group for worker in silent for group in worker.groups).values()) > ZONES // 2
