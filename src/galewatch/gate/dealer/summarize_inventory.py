@@ -14,7 +14,7 @@ from galewatch.gate.messages import (
     TargetSummary,
     Trait,
 )
-from galewatch.gate.rulebook.inventory_summary import NO_DETAILS, Details, FleetSummary, InventorySummary
+from galewatch.gate.rulebook.inventory_summary import NO_DETAILS, Details
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import Numbers
 from galewatch.policy.inventory import Patch
@@ -25,10 +25,6 @@ from galewatch.policy.world import World
 
 TARGETS_PER_PIECE = 10_000
 _OWNERS = {"host": "host owner", "tenant": "tenant owner"}
-
-
-def inventory_summary_of(world: World) -> InventorySummary:
-    return InventorySummary(world.policy, FleetSummary(pieces(world)))
 
 
 def pieces(world: World) -> Iterator[InventorySummaryChange]:

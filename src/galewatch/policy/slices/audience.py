@@ -20,7 +20,7 @@ _ALL = slice(None)
 
 @lru_cache(4096)
 def consumers_in(bits: int) -> tuple[int, ...]:
-    return tuple(one for one in range(bits.bit_length()) if bits >> one & 1)
+    return tuple(consumer for consumer in range(bits.bit_length()) if bits >> consumer & 1)
 
 
 def reads_across(policy: Policy) -> bool:
@@ -59,10 +59,12 @@ def unread_by_workers(policy: Policy) -> set[str]:
     """The instances' signals that no action rests on, such as latency by default."""
     if _awaits_services_signs_of_life(policy):
         return set()
-    sampled = {name for name, one in policy.signals.items() if (one.of, one.role) == ("instance", "sample")}
+    sampled = {
+        name for name, signal in policy.signals.items() if (signal.of, signal.role) == ("instance", "sample")
+    }
     premises = (premise for action in policy.actions.values() for premise in action.when)
     return sampled - {
-        policy.conditions[name].signal for one in premises for name in policy.members(one.condition)
+        policy.conditions[name].signal for premise in premises for name in policy.members(premise.condition)
     }
 
 
@@ -108,7 +110,7 @@ class ByPartition(Audience):
         return self._by_key[partition_of(of, name)]
 
     def table(self, topology: Topology, of: Target, slots: slice = _ALL) -> Bits:
-        readers = np.array([self._by_key[one] for one in range(PARTITIONS)], np.uint64)
+        readers = np.array([self._by_key[partition] for partition in range(PARTITIONS)], np.uint64)
         return readers.take(partitions_of(of, topology.catalog.names(of).picked(slots)))
 
 

@@ -170,7 +170,7 @@ def read_departures_alike(old: Policy, new: Policy) -> bool:
 
 
 def all_traces(instance_period: InstancePeriod) -> list[Trace]:
-    return [trace for its in (*instance_period.traces.values(), instance_period.signs) for trace in its]
+    return [trace for listed in (*instance_period.traces.values(), instance_period.signs) for trace in listed]
 
 
 def first_heard(instance_periods: Iterable[InstancePeriod]) -> float:
@@ -181,10 +181,10 @@ def first_heard(instance_periods: Iterable[InstancePeriod]) -> float:
 
 
 def first_sample(traces: Iterable[list[Trace]], first: float) -> float:
-    """Its `ts`, if that is before `first`."""
-    for its in traces:
-        for trace in its:
-            for one in () if trace.is_alert else trace.stretches[:2]:
-                if -math.inf < one.first < first:
-                    first = one.first
+    """Returns the `ts` of the traces' earliest sample, or `first` if that is earlier."""
+    for listed in traces:
+        for trace in listed:
+            for stretch in () if trace.is_alert else trace.stretches[:2]:
+                if -math.inf < stretch.first < first:
+                    first = stretch.first
     return first
