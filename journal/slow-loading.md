@@ -24,6 +24,7 @@ I found 8 and 9 by reading, and not in those logs. Also, a zone is not balanced 
 ## What it cost
 
 Two promises have new exceptions. Groups that are silent in three zones still move after about 4 s, but not from a worker that was last heard loading. And a worker that loads for longer than 60 s keeps its groups.
+[A review](review-of-changed-promises-for-scale.md) then narrowed the first: up to 200,000 services, it holds only while another worker of that machine is heard.
 
 One stored log of 373 has another transcript: `simulated-groups_move-0`. It had recorded the first row's fault, since its workers took 5 s to start. Their machines' first processes got the groups, and voted. Those votes no longer count, so the replay has 10 actions and 3 decisions fewer.
 
