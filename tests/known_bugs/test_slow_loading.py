@@ -1,8 +1,9 @@
 """A worker that is loading keeps its groups for longer than it did in 0.9.0."""
 
+from galewatch.cluster.config import ZONES
 from galewatch.gate.state.roster import STUCK_AFTER_S
 from tests.known_bugs.test_what_fixes_left import still_open
-from tests.scale.test_slow_loading import started
+from tests.scale.test_slow_loading import MACHINES, started
 
 
 def restart_and_load(cluster, machines):
@@ -13,11 +14,11 @@ def restart_and_load(cluster, machines):
 
 @still_open("bug 3701: in a large fleet, the silence of a worker that was loading never makes a shortage")
 def test_3701_machines_that_die_while_loading_in_most_zones_lose_their_groups_at_once():
-    cluster, machines = started(0), ["n5", "n6", "n7", "n8", "n9"]
+    cluster, machines = started(0), [f"n{number}" for number in range(ZONES, MACHINES)]
     restart_and_load(cluster, machines)
     cluster.kill(*machines)
     cluster.run(6)
-    assert sum(not cluster.roster.groups_on(name) for name in machines) >= 3
+    assert not any(map(cluster.roster.groups_on, machines))
 
 
 @still_open("bug 3702: the time in which a worker says that it is loading does not count as being stuck")
