@@ -46,6 +46,20 @@ class Reach:
         views = (read.view for read in self._record.all(ActionRead) if read.view)
         return {view.id: view.finished_position for view in views if view.finished_position}
 
+    @cached_property
+    def _claimed(self) -> set[str]:
+        return {read.id for read in self._record.all(ActionRead) if read.view and read.view.claimed_position}
+
+    def _may_have_missed(self, order: IncidentOrder, action: Action, position: int) -> bool:
+        """No read shows that a service has left its incident, so this goes by what became of its action."""
+        if self._edits.policy_at(position).actions[order.kind].target != "service":
+            return False
+        return (
+            self._ended_at.get(action.id) != position
+            if order.verb == "cancel"
+            else action.id not in self._claimed
+        )
+
     def members(self, order: IncidentOrder, position: int) -> set[Subject]:
         """Lists the members in the order's scope on which its kind is taken."""
         if not self._incidents.can_be_named(order.incident, position):
@@ -73,6 +87,7 @@ class Reach:
             for decided_at, action in self._actions.values()
             if action.kind == order.kind and action.target in targets
             if decided_at <= order.prefix and self._ended_at.get(action.id, position) >= position
+            if not self._may_have_missed(order, action, position)
             if not any(decided_at <= at < position and target == action.target for at, target in granted)
         ]
 

@@ -340,7 +340,8 @@ class Trials:
         may_be_covered, are_covered = set[Subject](), set[Subject]()
         for trial in sorted(of_kind, key=lambda trial: self._history.acts[trial.taken.action.id][0].number):
             subject, veil = trial.taken.subject, self._has_halted(trial, order.prefix)
-            if order.is_for_incident and not self._is_given_up(trial):
+            may_have_left = subject.type == "service"  # No read of an incident shows that.
+            if order.is_for_incident and (may_have_left or not self._is_given_up(trial)):
                 veil = min(veil, Veil.POSSIBLE)
             key, limit = (subject, trial.taken.remedy), order.at_most or math.inf
             if not veil or len(are_covered - {subject}) >= limit:
