@@ -3,7 +3,7 @@
 from galewatch_lab.check.api import Incident
 from galewatch_lab.check.evidence.conditions import State
 from galewatch_lab.check.fleet import Subject
-from galewatch_lab.check.policy import Kind
+from galewatch_lab.check.policy import Kind, Remedy
 from galewatch_lab.check.promises import Check, Findings
 from galewatch_lab.check.reading.controls import Controls
 from galewatch_lab.check.reading.incidents import Joining
@@ -15,11 +15,11 @@ OPENS_WITH_HOSTS = 5
 def check_joining(world: World, joining: Joining, rack: str, controls: Controls, findings: Findings) -> None:
     """Only a host of the incident's rack that may be failing joins it."""
     for host in (member for member in joining.members if member.type == "host"):
+        kinds = _kinds_for(world, host, controls, with_unlabelled=True)
         is_in_rack = host.id in world.epoch.fleet.hosts_in[rack]
         findings.expect(
             Check.MEMBERS,
-            is_in_rack
-            and any(_may_be_failing(world, kind, host) for kind in _kinds_for(world, host, controls)),
+            is_in_rack and any(_may_be_failing(world, kind, host) for kind in kinds),
             lambda: f"{host.id} is no failing host of {rack}, and is in {joining}",
         )
 
@@ -52,8 +52,12 @@ def _may_be_failing(world: World, kind: Kind, host: Subject) -> bool:
     return bool(symptom & State.FIRING or (symptom & State.UNKNOWN and has_fired))
 
 
-def _kinds_for(world: World, host: Subject, controls: Controls) -> list[Kind]:
-    """Lists the kinds whose symptoms make this host a failing one, each once for each of its items."""
-    live = (remedy for remedy in world.remedies(host) if controls.mode(remedy.kind) != "shadow")
+def _kinds_for(world: World, host: Subject, controls: Controls, with_unlabelled: bool = False) -> list[Kind]:
+    """Lists the kinds whose symptoms make this host a failing one, each once for each of its items.
+
+    `with_unlabelled` adds each kind as a whole, since a series that names no item may fire too.
+    """
+    whole = [Remedy(name) for name in world.policy.kinds_on("host") if with_unlabelled]
+    live = (remedy for remedy in [*world.remedies(host), *whole] if controls.mode(remedy.kind) != "shadow")
     kinds = map(world.policy.kind_of, live)
     return [kind for kind in kinds if not kind.undoes and world.epoch.selects(kind.select, host)]
