@@ -40,9 +40,12 @@ Each life lasts 200 s, and in the mixed rows three in four have three more optio
 | `waits mixed` | 225 | 559,000 | 3 |
 | `retries ladders mixed` | 198, and 2 crashed the gate | 530,000 | 4 |
 | `incidents retries mixed` | 200 | 595,000 | 6 |
-MOREROWS
+| `waits sites mixed` | 100 | 310,000 | 0 |
+| `teams sites waits retries incidents ladders` | 160 | 576,000 | 3 |
 
-**One was the gate's.** A kind for services whose signal is `of: service` had that service's slot read as a host's. With more services than hosts, every gate raised an error (bug 3560, seeds 328 and 349).
+Another 30 lives of the first and third rows never ran, since their options clashed. `mixed` no longer draws those pairs.
+
+**One was the gate's.** A kind for services whose signal is `of: service` had that service's slot read as a host's. With more services than hosts, every gate raised an error (bug 3560, seeds 328 and 349). It is mended.
 
 These were wrong guesses in the new checks, and are mended:
 
@@ -63,8 +66,11 @@ The rest arise in rules that the checker already had, and are left as they are, 
 | 159 `bare pools readers waits` | `COMPATIBLE` | The checker's. A place in a budget that may be free becomes surely taken when its host leaves (3561) |
 | 276 `teams` | `ADMISSIBLE` | The checker's. An undo must follow a healthy run after a notice that may only have repeated the version (3562) |
 | 138 `items readers redundant waits` | `NEED_DECIDED` | The checker's. One unit's dismissal makes the others wait, as the manual says (3563) |
-| 19 `backlogs labels pools waits`; 1, 125 and 129 of `incidents`; 306 of `retries` | Several | All have senders that lag. In seed 19 the gate's wait ends 6 s before the checker's, and the same samples agree under a longer `unknown_after_s`. Probably a series that lapses between samples forgets its lag (3564). The others were not traced |
+| 19 `backlogs labels pools waits`; 1, 125 and 129 of `incidents`; 306 of `retries` | Several | All have senders that lag. In seed 19 the gate's wait ends 6 s before the checker's, if the series lapses between samples. A short story repeats that, and it is not settled which is right (3564). The others were not traced |
 | 119 `bare shadows teams unions` | `NEED_MET` | The gate seems to keep two places in a budget that the checker frees after failing instances have left. It is not settled which is right (3565) |
+| 645 of the last row | `OTHER_CAUSE` | The gate undrains a host on which the checker has another kind's symptom standing. It follows three deploy notices out of order, of which the checker takes two for repeats. It is not settled which is right (3566) |
+| 657 of the last row | `ADMISSIBLE` | The checker's. It takes an approval that a hold cancelled for one that expired, under a time that had been set and then lengthened (3567) |
+| 693 of the last row | `APPROVAL_PAGES` | Members' actions waited for under a second, and their incident was not raised again. The checker demands a page however short the wait (3568) |
 | 109 and 174 of `incidents`, 410 and 420 of `teams items instances`, 303 of `retries` | `NEED_DECIDED`, `OUTCOME` | Not traced. All but the last have items, and the last has a shadow under a budget |
 
 ## Real processes

@@ -136,3 +136,18 @@ def test_3364_votes_outlast_a_lapse_that_the_next_late_sample_fills(tmp_path):
     broken = judge(Record.load(tmp_path)).broken
     given(broken.keys() <= {"VOTES_CURRENT"})
     assert "VOTES_CURRENT" not in broken
+
+
+@with_control("unknown_after_s", 120, 25, "3564: the gate's wait for a lapsing sender is the shorter")
+def test_3564_a_sender_that_has_gained_waits_twice_though_its_series_lapses(unknown_after_s):
+    """From seed 19. The sender is 22 s late, and gains 2 s once."""
+    story = Story(replace(REFERENCE, unknown_after_s=unknown_after_s))
+    start = story.time
+    for number, date in enumerate(
+        [3.11, 8.27, 9.4, 12.25, 15.38, 18.49, 21.34, 24.2, 27.38, 30.31, 33.2, 36.3]
+    ):
+        story.run_until(start + 25.5 + 3 * number)
+        story.send([api.Event(start + date, "hw_errors", host="h7", value=50.0 * (number >= 6))])
+    story.wait(5)
+    given(outcomes(story, "h7") == ["act"])
+    assert judge(story.record()).violations == []
