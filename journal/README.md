@@ -57,6 +57,7 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [Moves without decoding](moves-without-decoding.md) | One kernel call for each move, on the patch's bytes; marks list accepted patches in place of receipts | 58 to 30 µs a patch in the dealer | 230 lines of C; the goal of 10 µs is missed |
 | [Snapshots by an undo log](snapshots-by-undo-log.md) | The reader copies columns while the writer keeps old values | A seal's pause from 0.33 s to under 0.05 | Each writer of a slot must call `keep` |
 | [Incidents, teams, sign-on and waiting, tested together](features-tested-together.md) | Mend where the features meet; `resume` lifts all that its sender saw | Nine faults mended, four of which let a scoped order reach too far | A failing service's status names its hosts; `resume` can lift a stop that its sender did not read |
+| [The order of a target's instances](order-of-instances.md) | no answer depends on which instance a shard lists last | gates that start at different times agree | a few more series read while a run is awaited |
 
 ## The log
 

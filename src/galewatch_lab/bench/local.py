@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
@@ -148,11 +149,13 @@ class LocalCluster:
 
     async def ready(self, within_s: float = READY_WITHIN_S, names: Sequence[str] = ()) -> None:
         """Wait until each of these machines, or else every running one, says that it is ready."""
-        deadline = asyncio.get_running_loop().time() + within_s
+        deadline, times_unready = asyncio.get_running_loop().time() + within_s, Counter[str]()
         while waiting := await not_ready(self.client, names or self.running):
+            times_unready.update(waiting)
             exited = [name for name in waiting if self._running[name].poll() is not None]
             if exited or asyncio.get_running_loop().time() > deadline:
-                name = (exited or waiting)[0]
+                # Under load any machine is unready now and then, so the last poll may name a sound one.
+                name = exited[0] if exited else max(times_unready, key=times_unready.__getitem__)
                 what = "exited" if exited else f"was not ready after {within_s:g} s"
                 raise Unavailable(
                     f"{name} {what}. Its last output:\n{self._output(name).read_text()[-2000:]}"

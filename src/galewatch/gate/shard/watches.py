@@ -75,15 +75,15 @@ def _is_plainly_present(found: Premises) -> bool:
 
 def lacks_a_run(need: Need, observations: Observations, since: float) -> bool:
     """Whether each premise of the symptom has an instance with no whole run from then on, so that
-    `is_recovery` cannot be true. It asks only one series of each."""
+    `is_recovery` cannot be true. Each layout orders the series differently, so any of them must do."""
     policy = observations.world.policy
     action = policy.actions[need.kind]
     for premise in symptom.premises_of(action, policy):
         series = observations.world.series_about(
             policy.conditions[premise.condition].signal, action.target, need.target
         )
-        pods = observations.pods(series[-1], premise.condition) if series else ()
-        if not [pod for pod in pods if pod.counts and pod.dated < since]:
+        pods = (pod for number in reversed(series) for pod in observations.pods(number, premise.condition))
+        if not any(pod.counts and pod.dated < since for pod in pods):
             return False
     return True
 
