@@ -42,8 +42,20 @@ and then either spares a full reading or is followed by one, which costs more. T
 
 `tests/gate/layouts/test_instance_order.py` brings the five conditions together, and fails without the fix.
 
+## Are there more?
+
+| check | result |
+|---|---|
+| The hour's entries 436,837 to 466,700 with the fix: in one process, with every order reversed, in two shards, and in two shards that restart three times | the same 4,142 digests in all four |
+| The stored logs, restored with every order reversed | the same marks and seals |
+| The layouts' random walks, four seeds, with every order reversed | the same marks and seals |
+
+The last two also pass without the fix, so they are weak: they seem to lack clocks that drift while a run is
+awaited. The stored logs' test keeps the reversal, since it costs nothing there. The walks do not. The reversal
+is of `Topology.instances_of`, so it does not reach code that reads the lists directly, in C or by `list_of`.
+
 ## What is left
 
-A search of the shards and the evidence for other picks by place found none that depends on the order. It was a
-search of the text, and no proof. The random walks of the layouts' tests would find such a pick only if they
-closed epochs and let the clocks drift.
+A status that says nothing new can still move a target's timer by a millisecond, and so write a lasting row.
+That makes the marks a keen test of determinism, and it also means that any needless reading must happen in all
+gates alike.

@@ -4,9 +4,11 @@ After a deliberate change of rule, `python -m tests.stored_logs.refresh` rewrite
 """
 
 from random import Random
+from unittest import mock
 
 import pytest
 
+from galewatch.policy.topology import Topology
 from tests.stored_logs import storage
 from tests.stored_logs.driver import Replay, limits_of, round_ends
 from tests.stored_logs.transcript import Transcriber, difference
@@ -41,6 +43,12 @@ def check_same_gate(name, replay, marks, seals):
         replay.restore(seal)
 
 
+def instances_reversed():
+    """A shard may list a target's instances in any order, though it rarely differs from the fleet's."""
+    instances_of = Topology.instances_of
+    return mock.patch.object(Topology, "instances_of", lambda *target: instances_of(*target)[::-1].copy())
+
+
 @pytest.mark.parametrize("bundle", storage.bundles())
 def test_a_stored_log_leads_to_its_transcript(bundle):
     logs, transcripts = storage.read_logs(bundle), storage.read_transcripts(bundle)
@@ -54,7 +62,8 @@ def test_a_stored_log_leads_to_its_transcript(bundle):
             shards = rng.choice([2, 3, 5]) if is_divided else 0
             deciders = rng.choice([2, 3, 8]) if len(log.entries) <= LONG_ENTRIES else 1
             layout, replay = f"{shards} shards and {deciders} deciders", Replay(log, shards, deciders)
-            check_same_gate(f"{log.name}, when restored in {layout},", replay, marks, seals)
+            with instances_reversed():
+                check_same_gate(f"{log.name}, when restored in {layout},", replay, marks, seals)
 
 
 def test_the_files_are_paired_and_small():
