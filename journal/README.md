@@ -58,6 +58,12 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [Snapshots by an undo log](snapshots-by-undo-log.md) | The reader copies columns while the writer keeps old values | A seal's pause from 0.33 s to under 0.05 | Each writer of a slot must call `keep` |
 | [Incidents, teams, sign-on and waiting, tested together](features-tested-together.md) | Mend where the features meet; `resume` lifts all that its sender saw | Nine faults mended, four of which let a scoped order reach too far | A failing service's status names its hosts; `resume` can lift a stop that its sender did not read |
 | [The order of a target's instances](order-of-instances.md) | no answer depends on which instance a shard lists last | gates that start at different times agree | a few more series read while a run is awaited |
+| [Extra turns after a bad deploy of the whole fleet](extra-turns.md) | The dealer fills a window of open slots while no worker lags | The last decision from 150 to 17 s, on virtual time | The dealer waits for the arbiter ten times a second during a backlog |
+| [Dating a long query in two steps](dating-a-query-in-two-steps.md) | Questions about old scrapes wait until the earliest date calls for them | Half the server's work, with one exporter | 10 to 20% more if a series is overdue |
+| [Checking teams, waits, retries and incidents](checking-teams-waits-and-incidents.md) | Judge them from the manual. Take an incident's members as read, and check its hosts against the evidence | An independent judge for four features, which found a crash of every gate | Incidents' orders are judged only where each round was read. Three checks are more lenient |
+| [Review of the changed fault tests and promises](review-of-changed-promises-for-scale.md) | A dead machine that was loading loses its groups after 4 s again, up to 200,000 services | Decisions within 15 s in three scenes that 0.9.0 handled | Larger fleets, and workers that never finish loading, still wait longer than in 0.9.0 |
+| [Faults against caches, moves and healing](faults-against-caches-moves-and-healing.md) | A cache shares all of a chunk or none, and only workers host a gate's parts | Three bugs fixed. No lost entry, wrong action or disagreement on real processes | Readers of a chunk with a bad frame each read the log once |
+| [A delay that is no queue](a-delay-that-is-no-queue.md) | Ask about five beats at once; a wider aim for gates with time to spare; patches go ahead | 1.5 to 6.0 million events a second in the model | About 9 s more of stale votes after a pause in an overload |
 
 ## The log
 
