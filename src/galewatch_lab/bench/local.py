@@ -8,7 +8,6 @@ import signal
 import subprocess
 import sys
 from collections import Counter
-from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
