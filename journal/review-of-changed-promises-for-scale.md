@@ -9,8 +9,9 @@ It ran tests in one process only. Its own change, to the roster, has had no seco
 | The test of hangs runs for 110 s, not 85 | Stricter |
 | Incidents' pages are at rest only once none is to be reworded | As strict |
 | The expected failure of bug 705 is deleted | Rightly, but nothing in the tests now stands for the symptom |
-| Admission's model replaces the window's | One limit is looser, by 0.15 s |
+| Admission's model replaces the window's | **Weaker** in a falter just after a pause (bug 3662), and one limit is looser by 0.15 s |
 | The simulator counts a call only after its executor's last check | As strict for the executor |
+| Three leniencies of the checker about approvals | Two are justified. One is wider than the gate's rule |
 
 ## Groups and loading workers
 
@@ -66,7 +67,18 @@ Those show that the cause has gone. They do not show that a large burst is decid
 
 The test of twice the gates' capacity keeps its five cases and its limits of 1.8 s, 1.1 s and 90%. The expected failure of bug 1061 keeps its limits of lag, for one case of the five. The other four also miss those limits.
 A storm that the gates can fold used not to wait at all, in a model with steps of 20 ms that let in a whole frame at a time. The new test allows 0.15 s. Its five cases wait for 0 to 42 ms.
+The new controller first came without the tests of pauses, and [they were then restored](a-delay-that-is-no-queue.md#promises-whose-tests-had-been-removed). But the old test of a falter had it come straight after the pause, and the restored one has it a second or three later. The old timing is now the expected failure of bug 3662, so that is a loss against 0.9.0.
 
 ## Calls after a disaster
 
-The simulator used to count a call when an executor began it, even one that the last check then withheld. It now counts those that pass the check, so an executor that ignores a stop is still counted. A webhook that never asked for the check would be missed by this count.
+The simulator used to count a call when an executor began it, even one that the last check then withheld. It now counts those that pass the check, so an executor that ignores a stop is still counted. A call that never asks for the check is missed by this count, and [now fails the run](checking-teams-waits-and-incidents.md#a-review-of-three-earlier-changes-to-checks).
+
+## The checker's leniencies about approvals
+
+[That entry](checking-teams-waits-and-incidents.md) lists them. These verdicts are from reading the code.
+
+| Leniency | Verdict |
+|---|---|
+| A wait for approval needs no page if it ends within 12 s of its incident's last page | Justified: the manual says that an incident is not raised again within 10 s. A longer wait still owes its page |
+| An incident's page may ask for the approval of a service's action in its rack | Justified, but wide where the record has no reads of the incident. Any service that has ever had a host in that rack will do. Rollbacks and tenants' kinds still owe their own pages |
+| If the time for approvals changes while an action waits, either time will do | Wider than the gate's rule, which keeps the first. The checker takes the later end, so it passes a gate that wrongly takes a lengthened time, and it can raise a false alarm (bug 3567). It should follow the first |
