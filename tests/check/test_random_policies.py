@@ -88,7 +88,7 @@ def test_seeds_that_were_once_dropped_or_left_failing(seed, options):
         ("rivals", "gate.decider.vetoes.Vetoes.restore", "ADMISSIBLE"),
         ("bare", "gate.state.controls.Controls.check_prefix", "HELD"),
         ("blinks", "evidence.statements.Statements._keep_for_return", "LOOK_ALIKE"),
-        ("holes", "evidence.deploys.deploys.Deploys.hole", "ADMISSIBLE"),
+        ("holes", "evidence.deploys.updates.deploys.Deploys.hole", "ADMISSIBLE"),
     ],
 )
 def test_a_gate_that_lacks_one_rule_is_caught(option, rule, check):
