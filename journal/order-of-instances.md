@@ -50,9 +50,20 @@ and then either spares a full reading or is followed by one, which costs more. T
 | The stored logs, restored with every order reversed | the same marks and seals |
 | The layouts' random walks, four seeds, with every order reversed | the same marks and seals |
 
-The last two also pass without the fix, so they are weak: they seem to lack clocks that drift while a run is
-awaited. The stored logs' test keeps the reversal, since it costs nothing there. The walks do not. The reversal
-is of `Topology.instances_of`, so it does not reach code that reads the lists directly, in C or by `list_of`.
+Without the fix, three stored logs fail when reversed, so their test keeps the reversal. It is of
+`Topology.instances_of`, and does not reach code that reads the lists directly, in C or by `list_of`.
+
+A first control seemed to show that the reversal catches nothing. It was void: pytest's own `pythonpath` comes
+before `PYTHONPATH`, so it ran the fixed source. A control needs a whole copy of the tree.
+
+## One transcript changed
+
+Each reading of an action's need also reads its undo's, and an undo that waits for samples which change no state
+is otherwise read every 10 s. So sparing a reading shifts the moments at which the undo is read. In
+`rehearsed-readers-meters-813`, `unfix3` was read at 114.8 s, and is now read at 110.6 s and 117.9 s. Its slot
+opens 3.1 s later, and the log's recorded votes then fall differently. Four decisions, four actions and five
+pages' lines give way to four, three and six. The old code did the same whenever the instance without a run
+happened to come last. No other stored log changed.
 
 ## What is left
 
