@@ -75,7 +75,8 @@ class Stack:
         (folder / "policy.json").write_text(json.dumps(hurried_policy()))
         # The examples drain a tenth of a fleet at most, so hosts that export nothing make up its size.
         names = [*HOSTS, *(f"h{number}" for number in range(40))]
-        hosts = [{"id": name, "rack": "r1", "labels": {"role": name}} for name in names]
+        # In one rack, the unrelated faults' pages would be grouped into an incident.
+        hosts = [{"id": name, "rack": f"rack-of-{name}", "labels": {"role": name}} for name in names]
         self.cluster = stack.enter_context(
             running_cluster(
                 folder,

@@ -42,7 +42,7 @@ def test_lesser_warnings_do_not_hide_a_machine_that_is_down(console, cluster):
           const answer = await send(path, options);
           if (!path.startsWith("/v1/overview") || !answer.ok) return answer;
           const overview = await answer.json();
-          for (const machine of overview.machines) machine.problem ??= "Its disk is filling.";
+          for (const machine of overview.machines) machine.problem ??= `${machine.name} is low on disk.`;
           return Response.json(overview);
         };
     """)

@@ -72,4 +72,4 @@ def test_three_failed_racks_are_seen_at_a_glance_and_ordered_as_wholes(console, 
     console.shows("#incident", "15 awaiting approval")
     console.click("nav a", "Orders")
     console.shows("#orders .row", "three first")
-    assert "release members of incident" in console.texts("#orders .row")[0]
+    assert f"release incident {first} of admin" in console.texts("#orders .row")[0]

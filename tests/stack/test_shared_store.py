@@ -79,6 +79,8 @@ class Stack:
     def __init__(self, folder, running):
         (folder / "policy.yaml").write_text(POLICY % LONG_QUERY)
         inventory, self.values, self._lock = small_inventory(), {}, threading.Lock()
+        for host in inventory["hosts"]:  # In one rack, the scenes' pages would be grouped into an incident.
+            host["rack"] = f"rack-of-{host['id']}"
         pod = {"id": "shop/web-0", "host": "h9", "aliases": ["10.8.0.9:80"]}
         inventory["services"].append(
             {"id": "shop/web", "group": "g0", "tenant": "t0", "version": "v1", "instances": [pod]}
