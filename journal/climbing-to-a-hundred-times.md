@@ -32,3 +32,19 @@ The question was whether picking rows on each machine had freed the dealer, and 
 | Cores in all, with the kernel's | 73 | 86 |
 
 The machines that hold no log were half idle. The members were the limit, and the two from which the hypervisor took a third fell up to 10 s behind. Their dealers and feeders still opened every frame, and spent a quarter of their time on overtaken rows.
+
+## A hundred times, on 25 machines
+
+`e71d74c4` had stopped the dealer and the feeder from opening frames. The question was whether the Target's ordinary day now fits its 25 machines. It did not, and no thread was the cause.
+
+The cluster was ready in 368 s. It then admitted 1.6 million of the 6 million events a second, and a tenth of the patches, with a third of its cores idle. Three things did that.
+
+- **Admission never recovered from the first seconds.** Forty million series opened their rows at once, the gates went 1.7 s late, and every gateway declared an overload. The path's delay with no queue was then longer than the lag that the controller aimed for, so its window only shrank. [Its journal](one-admission-controller.md) has the cure.
+- **The dealer waited 31% of its time for surveys,** each of which drained the pipeline and awaited the slowest of 22 shards.
+- **One feeder was full with no load.** Each worker that subscribed or left rebuilt a table of the whole fleet, and its starved workers kept doing both.
+
+`bc8b42f4` then ran fifty times on the same machines. It took all events, but acknowledged them after 18 s at p99, and the checker refused the record because a series had fallen silent. Patches had waited 1.3 s each for admission. A sender awaits each patch's answer, so the senders fell 70 s behind, and events then named instances that the inventory lacked. Such events are the dearest, so holding patches back had added work.
+
+A busy loop on six cores of these machines lost under 5% to the hypervisor on most of them, where the cluster lost 15%, and half on some. So much of that loss is the delay in waking an idle core, and it grows with the number of processes and messages.
+
+The next question is whether a hundred times holds with those three mended, on 45 machines, where CPU is surely not the limit.
