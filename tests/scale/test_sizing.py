@@ -27,7 +27,7 @@ def test_a_small_fleet_keeps_one_of_each_however_many_cores_there_are():
 
 def test_workers_follow_the_machine_s_share_of_the_fleet_as_far_as_its_cores_allow():
     assert sizing.choose(10 * NORTHGALE, 0.5, 16, False).workers == 4
-    assert sizing.choose(10 * NORTHGALE, 0.5, 8, False).workers == 3
+    assert sizing.choose(10 * NORTHGALE, 0.5, 8, False).workers == 4
     assert sizing.choose(100 * NORTHGALE, 0.5, 8, False).workers == 5
     assert sizing.choose(10 * NORTHGALE, 1, 8, True).workers == 4
     assert sizing.choose(10 * NORTHGALE, 0, 8, True).workers == 1

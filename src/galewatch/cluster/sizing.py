@@ -22,6 +22,8 @@ USUAL_SHARE, LARGEST_SHARE = 3 / 8, 0.7
 for each other in a storm, and each costs memory, a look at every event, and a message in every round."""
 ORDINARY_SERIES_MAX, GATEWAYS_ORDINARY_SERIES_MAX = 1_350_000, 4_000_000
 """With more, a process would be over a third full on an ordinary day, so its kind gets the larger share."""
+STORM_WORKERS_MAX = 20
+"""A storm fills workers first, so they get the larger share in any case until their zone has this many."""
 SHARDS_MAX = 32
 """Between this and one for each partition, some shards would have twice the work of the others."""
 MEMBERS_CORES, SERIES_PER_MEMBERS_CORE = 1.2, 12_000_000
@@ -66,7 +68,8 @@ def choose(series: int, share: float, cores: float, holds_log: bool, other_cores
         return max(math.ceil(USUAL_SHARE * all_cores), needed)
 
     own_series = share * series
-    room_for_workers = cores / 2 if holds_log else room_on(cores, own_series)
+    room_for_a_storm = min(LARGEST_SHARE * cores, share * STORM_WORKERS_MAX)
+    room_for_workers = cores / 2 if holds_log else max(room_on(cores, own_series), room_for_a_storm)
     room_for_gateways = min(max(cores / 8, math.ceil(own_series / GATEWAYS_ORDINARY_SERIES_MAX)), cores / 3)
     workers = count("workers", own_series / SERIES_PER_WORKER, room_for_workers)
     gateways = count("gateways", own_series / SERIES_PER_GATEWAY, room_for_gateways)
