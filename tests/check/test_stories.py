@@ -10,7 +10,7 @@ from galewatch.gate import records
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch_lab.check import api
 from galewatch_lab.check.judge import judge
-from galewatch_lab.check.policy import REFERENCE, Threshold
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise, Threshold
 from tests.check.rehearsed import Recorded, rehearse
 from tests.check.scene import INVENTORY, edited, threshold
 
@@ -400,3 +400,32 @@ def test_a_version_may_be_unknown_after_its_condition_was_edited_and_put_back():
     story.errors(0.1, count=6)
     story.wait(30)
     assert judge(story.record()).violations == []
+
+
+@pytest.mark.parametrize("follows_another_deploy", [False, True])
+@pytest.mark.parametrize("first_notice_is_late", [False, True])
+def test_a_repeated_notice_clears_no_symptom_though_it_came_first(
+    first_notice_is_late, follows_another_deploy
+):
+    """Three bad samples follow the deploy, and the repeat is dated between the second and the third."""
+    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")} | {
+        "evict": Kind("host", [Premise("service_errors", "firing")]),
+        "readmit": Kind("host", [Premise("service_errors", "clear")], undoes="evict"),
+    }
+    story = Story(replace(REFERENCE, actions=actions, rules={}))
+    story.samples("hw_errors", 50, 3, {"host": "h0"})
+    story.until("drain_host", "done")
+    if follows_another_deploy:
+        story.deploy("v2")
+    story.wait(3)
+    deployed_at = story.time
+    if not first_notice_is_late:
+        story.deploy("v3")
+    story.wait(1)
+    story.errors(0.1, 2, ["h0"])
+    story.deploy("v3")
+    if first_notice_is_late:
+        story.deploy("v3", ago_s=story.time - deployed_at)
+    story.errors(0.1, 1, ["h0"])
+    story.samples("hw_errors", 0, 3, {"host": "h0"})
+    assert story.taken() == [("drain_host", "h0"), ("evict", "h0")]

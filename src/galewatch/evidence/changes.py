@@ -52,13 +52,24 @@ class Changes:
     def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
         """Gives series of one signal a deploy, when the log is at `position`. A named pod that was firing
         at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
+        self._change_resets(
+            series, lambda table, slots: table.add_reset(slots, deploy, spares_named, position), position
+        )
+
+    def withdraw_reset(self, series: Sequence[int], deploy: Moment, position: int) -> None:
+        """Takes a deploy back from series of one signal, since its notice has turned out to be a repeat."""
+        self._change_resets(series, lambda table, slots: table.drop_reset(slots, deploy, position), position)
+
+    def _change_resets(
+        self, series: Sequence[int], change: Callable[[ConditionTable, list[int]], list[int]], position: int
+    ) -> None:
         if not series:
             return
         tables = self._observations.tables
         changed: set[int] = set()
         slots = list(map(tables.slots.item, series))
         for name, table in tables.of_series(series[0]).items():
-            if reset := table.add_reset(slots, deploy, spares_named, position):
+            if reset := change(table, slots):
                 changed.update(map(dict(zip(slots, series, strict=True)).__getitem__, reset))
             if name in tables.reset_under_undos:
                 changed.update(series)  # One that was clear has lost the run on which an undo may rest.

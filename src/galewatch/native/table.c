@@ -391,6 +391,27 @@ int64_t add_reset(
     return changed;
 }
 
+// Takes a deploy away from the series that have it. A base that has already taken it stays as it is.
+int64_t drop_reset(
+    struct table *t, const int64_t *slots, int64_t count, double ts, int64_t notice, int64_t position, int64_t *out
+) {
+    int64_t changed = 0;
+    for (int64_t at = 0; at < count; at++) {
+        const struct moment *resets = series_of(t, slots[at])->resets;
+        const int which = resets[1].position == notice && resets[1].ts == ts;
+        if (resets[which].position != notice || resets[which].ts != ts) continue;
+        struct series *series = series_to_write(t, slots[at]);
+        expand(t, slots[at]);
+        FOR_ROWS(row, t, slots[at]) {
+            if (row->base.resets_owed >= 2 - which) row->base.resets_owed--;
+        }
+        if (which) series->resets[1] = series->resets[0], series->spares[1] = series->spares[0];
+        series->resets[0] = (struct moment){0}, series->spares[0] = false;
+        if (settle_series(t, slots[at], position)) out[changed++] = slots[at];
+    }
+    return changed;
+}
+
 // Gives some empty slots rows, which may lie unaligned. False, with nothing changed, unless the rows are in order
 // of slot, and those slots are there and empty. The caller has made room.
 int64_t load_rows(struct table *t, const char *rows, int64_t count) {

@@ -190,6 +190,7 @@ _read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
 _copy_rows = _of_slots("copy_rows", c_void_p)
 _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
+_drop_reset = _of_slots("drop_reset", c_double, c_int64, c_int64, c_void_p)
 _load_rows = _of_table("load_rows", c_void_p, c_int64)
 _is_calm = _of_table("is_calm", c_int64)
 _move_full_rows = _of_table("move_full_rows", c_void_p)
@@ -650,6 +651,12 @@ class ConditionTable:
         self.announce(slots)
         listed, out = self._listed(slots), array("q", slots)
         count = _add_reset(self.address, listed, len(slots), *moment, spares, position, out.buffer_info()[0])
+        return out[:count].tolist()
+
+    def drop_reset(self, slots: list[int], moment: tuple[float, int], position: int) -> list[int]:
+        self.announce(slots)
+        listed, out = self._listed(slots), array("q", slots)
+        count = _drop_reset(self.address, listed, len(slots), *moment, position, out.buffer_info()[0])
         return out[:count].tolist()
 
     def stand_in(self, left: int, joined: int, variant: int, time: float, position: int) -> bool:

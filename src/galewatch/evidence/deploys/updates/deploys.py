@@ -186,7 +186,15 @@ class Deploys:
         self._histories.by_series[series] = history
         self._changes.note(series, position)
         signals = self.signals if None in census else self._service_signals
-        for moment in sorted(set(resets(history)).difference(resets(old))) if signals else ():
+        if not signals:
+            return
+        moments, old_moments = set(resets(history)), set(resets(old))
+        # A late notice can make a repeat of what was a deploy. One that is merely forgotten keeps its reset.
+        for moment in sorted(gone for gone in old_moments - moments if gone[0] > history[0].ts):
+            for signal in signals:
+                of_service = self._world.series_about(signal, "service", service)
+                self._changes.withdraw_reset(of_service, moment, position)
+        for moment in sorted(moments - old_moments):
             for signal in signals:
                 self.reset(self._world.series_about(signal, "service", service), moment, position)
 
