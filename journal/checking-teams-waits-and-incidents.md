@@ -53,7 +53,7 @@ These were wrong guesses in the new checks, and are mended:
 - A step that a person has asked for since need not be retried, and an incident's retry covers only ladders that have halted.
 - A host fails item by item, and also by a series that names no item.
 
-Three older checks raised false alarms, and are now more lenient. **These have had no review of their own.**
+Three older checks raised false alarms, and are now more lenient. They are [reviewed below](#a-review-of-the-three-leniencies).
 
 - An approval needs no page if its wait ends within 12 s of its incident's last page, since that is raised again only after 10 s. A wait of 15 s is still caught.
 - An incident's page may ask for the approval of a service's action in its rack, as services now join incidents.
@@ -68,10 +68,42 @@ The rest arise in rules that the checker already had, and are left as they are, 
 | 138 `items readers redundant waits` | `NEED_DECIDED` | The checker's. One unit's dismissal makes the others wait, as the manual says (3563) |
 | 19 `backlogs labels pools waits`; 1, 125 and 129 of `incidents`; 306 of `retries` | Several | All have senders that lag. In seed 19 the gate's wait ends 6 s before the checker's, if the series lapses between samples. A short story repeats that, and it is not settled which is right (3564). The others were not traced |
 | 119 `bare shadows teams unions` | `NEED_MET` | The gate seems to keep two places in a budget that the checker frees after failing instances have left. It is not settled which is right (3565) |
-| 645 of the last row | `OTHER_CAUSE` | The gate undrains a host on which the checker has another kind's symptom standing. It follows three deploy notices out of order, of which the checker takes two for repeats. It is not settled which is right (3566) |
+| 645 of the last row | `OTHER_CAUSE` | The gate's. It undrained a host on which another kind's symptom stood, and is [mended](#a-repeat-that-kept-its-reset) (3566) |
 | 657 of the last row | `ADMISSIBLE` | The checker's. It takes an approval that a hold cancelled for one that expired, under a time that had been set and then lengthened (3567) |
 | 693 of the last row | `APPROVAL_PAGES` | Members' actions waited for under a second, and their incident was not raised again. The checker demands a page however short the wait (3568) |
 | 109 and 174 of `incidents`, 410 and 420 of `teams items instances`, 303 of `retries` | `NEED_DECIDED`, `OUTCOME` | Not traced. All but the last have items, and the last has a shadow under a budget |
+
+## A review of the three leniencies
+
+A model-run reviewer who had written none of them tried made-up records on each side of each limit. No check was changed.
+
+| Leniency | Does the manual allow it? | Still caught | Passes, and should not |
+|---|---|---|---|
+| No page for a wait that ends within 12 s of the incident's last page | Yes. The page is not raised again "within 10 s of the last time", and the other 2 s are slack | A wait that ends 13 or 14 s after that page, even if it lasted 1 s. A wait of 5 s on a host of another rack | A wait of over 60 s with no page, if the mode went to `live` and back within the 12 s |
+| An incident's page asks for a service's approval | Only for a member, all of whose failing instances are on member hosts | With reads of the incident, any service that is no member | With no reads, as on real processes, any service that has a host in the rack, though it also fails elsewhere |
+| Either time for approval will do | It did not say. It now says what the gate does, which is to keep the first time. So the checker is looser than the manual | An approval 3 s after the later of the two ends | An approval after the first end and before the second, which runs from the change. So 10 s, changed to 30 s after 5 s, allows 34 s. Setting the mode again after the expiry revives an approval too, as it did before |
+
+So the first is sound but for a corner, and the second is sound where incidents are read. The third should go by the first time alone. These gaps are bug 3722.
+
+## A repeat that kept its reset
+
+Bug 3566 was a wrong undrain, and 0.9.0 has it too. In seed 645, notices of one version were dated 85.9 s and 74.6 s, and came in that order. The manual orders notices by `ts`, so the first to come was a repeat, which changes nothing.
+The timeline was put right, but resets were only ever added to a series. The one at 85.9 s stayed, and broke a run of bad samples at 76.7, 84.9 and 92.5 s. So the other kind's symptom was clear, and held no undo up. The third notice played no part.
+
+A series now gives a reset up when the timeline no longer has that deploy. None of the stored logs changed.
+A row keeps only four samples, and has folded in whatever came before them. So a notice that comes five samples after its repeat is too late to undo the reset. The next whole bad run fires again, but samples between the thresholds leave it clear (3721, an expected failure).
+
+## Deciders that disagree about a redeploy
+
+While that mend was checked, three of 50 random lives gave another digest with several deciders than with one, with the mend and without: seeds 100, 203 and 205, with `rivals`. Several shards alone agreed.
+A redeploy of a version that was rolled back voids symptoms that have `reset_by_deploy`. To know a redeploy, `Redeploys` reads the service's rollbacks from its own decider's targets. For a host's need the service may be another decider's, and then reads as never rolled back.
+So a host's action may rest on samples from before the redeploy, in some layouts only. The mend is to tell every decider of rollbacks, which is a new message and was not made (3720, an expected failure). Only the command line of `tests.check.rehearsed` compares its lives across layouts, which is why no test saw it.
+
+## What is known of the other two
+
+- **3564** is older than the deciders. In its story the gate acts at 53.4 s, and at 59.7 s if the series does not lapse. That fits a clear series that is forgotten at a lapse, with its gain, and then waits once as a new one, but the row was not inspected.
+  The manual says both that such a series is forgotten and that such a sender "waits at each fault", which would be until 58.5 s. The sender had not gained for 25 s when the gate acted.
+- **3565** is not settled. The checker frees both places at 45 s, when all the hosts' series are clear to it, 3.5 s after a whole inventory was put in. If the gate is wrong, it holds an action back and takes no wrong one.
 
 ## Real processes
 

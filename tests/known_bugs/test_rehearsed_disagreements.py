@@ -9,10 +9,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.policy.world import World
 from galewatch_lab.check import api
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import REFERENCE, Budget, Kind, Premise
 from galewatch_lab.check.record import Record
+from tests.check.rehearsed import encode, parse_inventory, parse_policy
 from tests.check.scene import INVENTORY
 from tests.check.test_stories import Story
 from tests.known_bugs.staging import given, with_control
@@ -151,3 +154,44 @@ def test_3564_a_sender_that_has_gained_waits_twice_though_its_series_lapses(unkn
     story.wait(5)
     given(outcomes(story, "h7") == ["act"])
     assert judge(story.record()).violations == []
+
+
+@with_control("deciders", 1, 3, "3720: a host's decider does not know of rollbacks that another decider has")
+def test_3720_a_redeploy_voids_a_hosts_symptom_in_every_layout(deciders):
+    """From seeds 100, 203 and 205 with `rivals`. Two bad samples precede the redeploy, and one follows it."""
+    story = Story(replace(REFERENCE, actions=REFERENCE.actions | {"reboot": REBOOT}, rules={}))
+    story.deploy("v2")
+    story.errors(0.1)
+    story.until("rollback_deploy", "done")
+    story.errors(0.0)
+    story.wait(120)
+    story.errors(0.0)
+    story.errors(0.1, 2)
+    story.deploy("v2")
+    story.errors(0.1, 1)
+    story.wait(10)
+    world = World.of(parse_policy(encode(story.run.policy)), parse_inventory(encode(story.run.inventory)))
+    output = Gate(world=world, deciders=deciders).apply(story.entries)
+    assert [decision for decision, _, _ in output.decisions] == story.decisions
+
+
+@with_control("samples_between", 2, 5, "3721: a repeat's reset stays once five samples have followed it")
+def test_3721_a_very_late_notice_shows_that_a_repeat_cleared_nothing(samples_between):
+    """The symptom fires, and then stays between its thresholds. The first notice comes after its repeat."""
+    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")}
+    unmet = Premise("service_slow", "clear")
+    evict = Kind("host", [Premise("service_errors", "firing"), unmet])
+    readmit = Kind("host", [Premise("service_errors", "clear")], undoes="evict")
+    story = Story(replace(REFERENCE, actions=actions | {"evict": evict, "readmit": readmit}, rules={}))
+    story.samples("latency_ms", 900, 3, {"service": "web", "host": "h0"})
+    story.samples("hw_errors", 50, 3, {"host": "h0"})
+    story.until("drain_host", "done")
+    deployed_at = story.time
+    story.wait(1)
+    story.errors(0.1, 3, ["h0"])
+    story.deploy("v2")
+    story.errors(0.03, samples_between, ["h0"])
+    story.deploy("v2", ago_s=story.time - deployed_at)
+    story.samples("hw_errors", 0, 3, {"host": "h0"})
+    story.wait(10)
+    assert "OTHER_CAUSE" not in judge(story.record()).broken
