@@ -48,3 +48,59 @@ The cluster was ready in 368 s. It then admitted 1.6 million of the 6 million ev
 A busy loop on six cores of these machines lost under 5% to the hypervisor on most of them, where the cluster lost 15%, and half on some. So much of that loss is the delay in waking an idle core, and it grows with the number of processes and messages.
 
 The next question is whether a hundred times holds with those three mended, on 45 machines, where CPU is surely not the limit.
+
+## A hundred times, on 45 machines
+
+`f4d71910` was ready in 494 s, and took 1.4 million events a second. So CPU in total was not the limit, and the guess that those three causes were all of it was wrong.
+
+- **The gateways were full in the first ten seconds,** at 0.71 of a thread each, and answers took 5 s. A sender that has had no answer for 2 s tries another gateway as well, which multiplied the connections and the bodies. Only 3.6 of the first 30 million events were stored.
+- **Only two zones kept up.** In the other three, one to three of the nine machines lost from a third to a half of their time. Shards there were full at a quarter of the load, and in one zone it was the deciders' machine. Admission follows the third zone, so it held everything back. More machines made this worse, since each zone was likelier to have a slow one.
+- A shard took 0.25 of a thread for 58,000 events a second, where at fifty times it had taken 0.33 for 250,000. Late samples, first samples, and what each shard does for a million hosts and 120 workers were not told apart.
+
+## What holds
+
+The last questions were the largest size that holds, and whether the hard storm at ten times had gained from freeing the dealer. [Scale](../docs/scale.md#larger-fleets) has every run's result. A phase's cell gives its median, its 90th percentile, and its mean among the slowest 1%, in seconds.
+
+| | thirty times, ordinary, 25 machines | ten times, `--burst 2`, leader frozen | ten times, hard storm, 3 workers a machine | the same, 5 workers |
+|---|---|---|---|---|
+| **Time to decision: p50; p99** | 1.27; **3.18** | 1.21; **3.14** | 8.44; **never** | 12.1; **19.2** |
+| p99 over the reasoner's limit of 1.9 | 1.7 | 1.7 | | 10 |
+| 1. The last sample, into the log | 0.10; 0.17; 0.12 | 0.12; 0.23; 0.28 | 0.96; 6.03; 1.99 | 1.20; 7.58; 8.54 |
+| 2. Until the deciding call's prefix | 0; 0.02; 0.28 | 0; 0; 0.24 | 0.12; 7.51; **18.0** | 0; 2.12; 1.06 |
+| 3. What is left of that call | 0.79; 1.62; 2.55 | 0.37; 1.40; 2.30 | 1.47; 2.84; 2.02 | 1.16; 2.61; 1.74 |
+| 4. Its worker's lag, and its vote's way | 0.22; 0.49; 0.63 | 0.20; 0.56; 0.60 | 0.87; 1.93; 0.48 | 1.11; 2.00; 1.40 |
+| 5. From that vote to the decision | 0; 0.28; 0 | 0; 0.47; 0.02 | 0; 0.26; 0.14 | 0; 0.81; 0.31 |
+| 6. Gates, marks, and the way to a client | 0.17; 0.24; 0.20 | 0.13; 0.27; 0.18 | 2.41; 4.58; 0.17 | **6.25; 9.17**; 6.57 |
+| Workers have reported: half; 90%; the last | 0.34; 46; 61 | Not read | 2.0; 35; 36 | 1.6; 25; 27 |
+| Members' cores: computing; kernel and sending; on disk; hypervisor; idle, % | 18; 11; 0; 7; 64 | Not read | 24; 14; 1; 10; 52 | 23; 13; 0; 8; 56 |
+| Other machines' cores, likewise | 37; 10; 0; 11; 43 | Not read | 45; 11; 0; 18; 26 | 51; 11; 0; 19; 19 |
+| Threads: dealer; feeder; a worker; a shard | 0.40; 0.29; 0.60; 0.23 | Not read | 0.27; 0.24; 0.65; 0.46 | 0.25; 0.24; 0.50; 0.46 |
+
+The last workers were last because their whole zone was behind. At thirty times that was the zone whose deciders ran on the machine that lost half of its time.
+
+**The dealer is no longer the limit, and the hard storm is no better.** It took 14.7 s before this work, in one run on other machines. With the new sizing's three workers a machine, each was full while two cores stood idle, votes went stale, and 1,204 needs were escalated. With five none was, so the sizing now gives five. What is left is the workers' and shards' own cost, on machines that are then full, and gates that fall 6 s behind.
+
+The three-minute run at thirty times had five workers a machine, so it does not show whether the length, the sizing or the machines undid it. Two of its zones had their deciders on machines that lost 43% and 60% of their time, and were late throughout. That left no slack: when a third paused, and the leader then handed over, senders were held back, and a tenth of the series fell silent. Its record was not completed.
+
+On one quiet host of 32 cores, thirty times is simply too much. The cluster took 26 cores and the load 2, with two shards and three workers a zone, whose threads ran at up to 0.79 and 0.93.
+
+## The way on
+
+1. **No zone should wait for its slowest machine.** Deciders and the commons need an exchange in every round, so they cannot catch up by taking larger steps, as shards can. Rounds could lengthen with the fleet, or parts could move off a machine that is slow. Neither is built.
+2. **Overload must not make work.** Refused bodies are parsed, late samples take full rows, late patches make strays, and hedged requests open connections. Each makes a late cluster later. Gateways guess whether gates are busy; gates could say so.
+3. **A patch's answer must take under 0.25 s,** since the benchmark's senders await each and send four a second. At thirty times they fell 13 s behind while all else held. Giving the benchmark more senders would hide that, so it was not done.
+4. **Workers are 45% of the CPU,** at 30.6 of 68 cores, and their profile is still flat. [Compiling them gained nothing](a-workers-share-of-a-large-fleet.md).
+
+## Two long runs on one host
+
+Both ran `f7329794`, from before this work, at load averages of 30 to 200. They must be run again.
+
+| MB, after so many minutes of the brief's load | 10 | 30 | 60 | 90 | 120 |
+|---|---|---|---|---|---|
+| Gate | 444 | 516 | 565 | 594 | 613 |
+| Worker | 384 | 415 | 443 | 466 | 484 |
+| Gateway; log; executor | 118; 114; 71 | 142; 120; 73 | 147; 125; 78 | 151; 126; 81 | 152; 125; 82 |
+
+**Gates and workers had not levelled off** after two hours. Each still grew by 0.6 MB a minute, and that was not traced.
+
+An hour of random faults and orders, at 0.3 of the brief's size with two shards and two deciders, stopped injecting faults after 52 minutes, because the cluster was not ready within 60 s. Restarted gates had disagreed with their peers, by [a bug that 0.9.0 also has](order-of-instances.md). The checker had no verdict after two and a half hours of CPU time, and was stopped. Six of its eight shares had ended. The one of the other two that was sampled was folding a service's history again for late samples.
