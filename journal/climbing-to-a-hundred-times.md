@@ -104,3 +104,7 @@ Both ran `f7329794`, from before this work, at load averages of 30 to 200. They 
 **Gates and workers had not levelled off** after two hours. Each still grew by 0.6 MB a minute, and that was not traced.
 
 An hour of random faults and orders, at 0.3 of the brief's size with two shards and two deciders, stopped injecting faults after 52 minutes, because the cluster was not ready within 60 s. Restarted gates had disagreed with their peers, by [a bug that 0.9.0 also has](order-of-instances.md). The checker had no verdict after two and a half hours of CPU time, and was stopped. Six of its eight shares had ended. The one of the other two that was sampled was folding a service's history again for late samples.
+
+## The brief's size
+
+With the leader killed at the peak of a hard storm, `fea04758` took 2.4 to 2.5 s at p99 where 0.9.0 took 3.0 to 3.3, in [three alternating runs](../docs/performance.md#the-main-job). Its processes took the same CPU and an eighth less memory, and made 29% more calls. Events' acknowledgements were slower in two of the three runs.
