@@ -33,7 +33,7 @@ inventory. The order of touched targets was not compared. `tests/policy/test_fir
 - I thought that rows between patches made them cold. With a dealer's routing between patches switched off, `apply` took 49 µs in place of 51.
 - After the first patch, 270 MB stayed although nothing referred to them. Python keeps up to 2,000 dead tuples of each length. The rare lengths
   came from all over the inventory, and each held its arena. Only a full collection empties those lists, and the product hardly ever runs one.
-- A gate that chose its shards before the first inventory still folded it twice on one host. See `bug-903-slow-first-start.md`.
+- A gate that chose its shards before the first inventory still folded it twice on one host. See [bug 903](bug-903-slow-first-start.md).
 
 ## Not built
 

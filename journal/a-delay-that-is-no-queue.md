@@ -1,5 +1,7 @@
 # A delay that is no queue
 
+[Asking the gates how busy they are](asking-the-gates-how-busy-they-are.md) has since replaced the far rule.
+
 ## The problem
 
 At a hundred times the brief's size, on 25 machines, 6 million events and 10,000 patches were offered each second. [The controller](one-admission-controller.md) let in 1.6 million and about 500, with a third of all cores idle.
@@ -60,3 +62,23 @@ An upload that was cut off had its stream poisoned. The server reads the rest of
 - Bug 3661: one pause in a real overload makes the gates seem far, and the lag stands at 2.1 to 2.4 s for about 9 s more.
 - Bug 3662: the falter in the first moment.
 - The first two come from inferring whether the gates are busy. If gates and feeders reported their idle time, the far rule and its constants could go.
+
+## Overload, in full
+
+The manual leaves these details out. They describe 0.10.0.
+
+Past its capacity a cluster holds evidence and patches back, and then answers 503, so that what it has stored is decided in time. Each gateway times how long its own entries take to pass the gates and workers of three zones, and asks how busy those were.
+
+| Request | What a gateway does |
+|---|---|
+| An order, such as a stop | It is never held back. |
+| From a small sender | It goes in at once. The senders that want least share 50,000 events a second at each gateway. In an overload they share half of what the gates get through, and at least 1,000. |
+| A patch | It goes ahead of samples that wait, while the unfolded patches alone fit the gateway's room. That holds for about 70 patches a second at each of five gateways, and grows with the fleet. Further ones count as any other request. |
+| Any other | It goes in while the gateway has under 0.8 s of the gates' work unfolded. Otherwise senders take turns, by the work that they bring. A request that has waited for 1.5 s gets 503. |
+
+Senders are told apart by token, address and producer name, and those of patches by the first two. A patch counts as 1,000 events and its bytes, a fact or a deploy notice as 100, and an unlisted pod's first sample as 200. In an overload, open slots take up to half of the room.
+Before anything has been timed, all gateways together let in 450,000 events at once, or 1.5 for each series of a larger fleet.
+While the third zone's busiest process is idle for 15% of the time, a delay is no queue, and the room grows. Lines and columns wait before they are parsed. Once one of a sender's requests has waited in vain, only one more may wait.
+Gates that pause or hang are no overload: gateways go on taking small senders, and one and a half times the usual load.
+
+Each sender may store 0.5 MB of text a second at each gateway, and may save that up for a minute. The share grows with the fleet, from 300,000 series on. Labels, and 128 bytes of names for each event, do not count.

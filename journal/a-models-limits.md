@@ -61,3 +61,21 @@ An earlier model-run trial found that a 1.7B model drained a plainly faulty host
 ## Tests
 
 `tests/models/test_budget.py` and `test_queueing.py` run in virtual time. `test_on_a_cluster.py` shows the default budget, the forecast's page and `doctor` on real processes.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+Whatever is empty is left out of a question. The benchmark's fleet of 40,000 services has 292,000 series. A budget that a person sets never grows. `doctor` says how many minutes of tokens are left. A call that is late counts at its estimate, with all of `output_tokens_max`. A call that is cancelled counts as if its answer had been as long as the longest of the last 16.
+
+Calls that wait on a machine go in this order:
+
+1. Needs that have waited under 10 s.
+2. Older needs, oldest first.
+3. Extra calls, which renew a vote or stand in for a replica that has not answered.
+
+If six calls in a row take over 12 s, and over twice the model's usual time, the machine makes fewer calls at once, so that the backlog waits in that order and not at the server. Until it is back at `calls_at_once`, it makes no extra call for a need that has waited under 10 s.
+
+A vote does not count if the server has read exactly 2,048, 4,096 or 8,192 tokens, or fewer than the question has words and numbers. With another length of context, a cut of under a third goes unseen.
+
+After a failure, the machine repeats an earlier question at least every 30 s until it is answered, so that the page can end.

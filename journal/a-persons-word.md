@@ -98,3 +98,11 @@ These held: 17 scripts of earlier releases on vetoes, holds, late lifts and budg
 - A plain HTTP script needs one more request before a release.
 - An outage prolongs a timed hold, and so does a failover of two seconds or more.
 - Nothing was added to the path of a sample. A patch looks at the same instances as before.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+If its target has left since, or any of the instances that its symptom reads, a restored veto lasts until you release it.
+
+No hold replaces a veto, and no guard ends one. A hold by `--kind` on an undo also covers any other undo that would do its work. A hold by selector says how many targets it covers now, even if that is none, and `hold` says if it ends its author's earlier hold sooner.

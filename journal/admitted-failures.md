@@ -108,7 +108,7 @@ The other 61 keep their words, and every test that they name still exists. "Harm
 | 94 | Either answer is allowed | No broken promise | In the cases that [its entry](checking-any-policy.md#where-the-rules-leave-room) lists, no promise picks an answer, and what is required or forbidden outside them is checked. The checker is no independent witness there |
 | 95 | Input that the checker does not know | A stated limit | [Testing](../docs/testing.md#the-checker) lists what it judges, which now includes hosts' stale markers and alerts. The rest is bug 237 |
 | 96 | Missed actions fail nothing | Fixed | `NEED_MET` fails `check`, `bench` and `chaos`, and has a deadline after an outage too: `tests/check/test_misses.py` |
-| 97 | The checker follows the product | Open, and harms no action | [A review](review-of-changed-checks.md) lists those points. The rules of 0.10.0 [were taught from their written form](teaching-the-checker-the-rules-of-0-10-0.md) |
+| 97 | The checker follows the product | Open, and harms no action | [A review](tests/review-of-changed-checks.md) lists those points. The rules of 0.10.0 [were taught from their written form](teaching-the-checker-the-rules-of-0-10-0.md) |
 | 98 | The simulator drops checks | Fixed | The simulator ignores no check, and runs the checker after a restore and under discovery: `tests/simulation/test_disasters.py`, and the planted "take what a backup shows as pending for never sent". Chaos runs on real processes still use only their own checks after a restore |
 | 99 | The simulator's allowances | No broken promise | An entry that is set aside counts for nothing, which is item 9's matter. The guard's holding back of a large loss, and `inventory accept`, are documented behaviour, and the check bounds both. The planted "doubt every loss" tests that |
 | 100 | What is not simulated | A stated limit | [Testing](../docs/testing.md#simulation) says what it leaves out |
@@ -122,7 +122,7 @@ The other 61 keep their words, and every test that they name still exists. "Harm
 
 ## Leads from the testers of 0.7.0
 
-Many of [those leads](testers-of-0.7.0.md) became numbered bugs at the time. These are the ones that had no number, looked able to lose data or to take or miss an action unpaged, and were followed up for 0.10.0.
+Many of [those leads](tests/testers-of-0.7.0.md) became numbered bugs at the time. These are the ones that had no number, looked able to lose data or to take or miss an action unpaged, and were followed up for 0.10.0.
 The rest of that file was read but not checked lead by lead. Nor were the remarks such as "not run" in later entries.
 
 | lead | how | verdict |

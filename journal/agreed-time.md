@@ -18,3 +18,12 @@ A shorter pause still prolongs a hold, and so does a suspension in which the mon
 While log time runs at 90% to come back, a hold lasts up to a ninth longer. A step still expires a wait for approval or a token early, which starts no action.
 
 **Cost.** One float in each answer of the leader, and no further message. It was not timed.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+The leader stamps each entry twice. *Log time* follows a majority of the members' clocks, and never falls: if it is ahead, it runs at 90% until they catch up. *Steady time* counts only what a monotonic clock saw pass.
+A leader whose clock runs fast slows both to the other members' pace. Undated records, queries' answers and discovery's findings are dated by the median of the members' clocks. So are calls to actuators and alerts to Alertmanager.
+Hold-downs, rate limits and retention need both to have advanced, so no clock jump shortens them. The log's own safety depends on no clock.
+A timed hold counts the gap between two leaders, which is an outage. A jump of log time under one leader moves its expiry instead.

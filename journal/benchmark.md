@@ -85,3 +85,12 @@ against 7.9, 7.2 and 6.9. Acknowledgement p99 at 60,000 events/s was 13.2, 10.2 
 A hard storm has 2.05 incidents for each group, none of them brief. The extra ones start in three waves of a second each, and two thirds of them are bad deploys. Budgets, conflicts and moves excuse about one incident in five.
 In ordinary traffic one symptom in ten lasts only 2 to 12 s, and one declared look-alike in three outlasts its excuse, and then needs the action.
 Nine changes in ten move an instance, and half of the bad deploys have all their instances moved within 20 s. A seed has the same incidents with any churn, or none.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+Half of the incidents strike a subject drawn by head count, and half one drawn by traffic. Noise never makes three bad samples in a row, so it can delay a recovery but starts no incident.
+Ten producers for each unit of scale send a batch every 50 ms. Each waits for its answer, and then sends its whole backlog.
+
+`play` times a `gate`, `shard`, `arbiter` or `worker`. `race` has checkouts take turns on one core, so their ratio holds on a busy host. `tile` makes a larger fleet's log from renamed copies, which act at the same moments.

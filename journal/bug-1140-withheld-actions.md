@@ -1,6 +1,6 @@
 # Bug 1140: actions that the gate withholds, with bugs 1141 and 1142
 
-All are **open**, and in all the gate does not act. The last two are disagreements that [a model-run tester](testing-the-speed-work.md) left untraced.
+All are **open**, and in all the gate does not act. The last two are disagreements that [a model-run tester](tests/testing-the-speed-work.md) left untraced.
 
 | bug | cause | who is wrong | why it stays |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Bug 1162: `recover` vouched for entries that never committed
 
-**Found by** [a chaos run](audit-0.8.0.md). A leader and a follower were cut off, and the other three acknowledged a batch and were lost. `recover` said that only what came after its log's end might be lost, but the batch's position held a tick of the old leader's.
+**Found by** [a chaos run](tests/audit-0.8.0.md). A leader and a follower were cut off, and the other three acknowledged a batch and were lost. `recover` said that only what came after its log's end might be lost, but the batch's position held a tick of the old leader's.
 
 **Cause.** A disk does not record how far its log is committed, and the report took the end for that.
 

@@ -1,6 +1,6 @@
 # 374. The gate and the checker disagreed on 9 of 240 random policies
 
-Found by [the model-run review of the checks](review-of-changed-checks.md#failing-seeds). Each seed of `tests/check/rehearsed.py` was traced against the
+Found by [the model-run review of the checks](tests/review-of-changed-checks.md#failing-seeds). Each seed of `tests/check/rehearsed.py` was traced against the
 manual, with seeds 37 and 9062, which also failed by then. Seed 122 no longer did. An `i` marks a seed with instances.
 
 | seeds | wrong side | cause |

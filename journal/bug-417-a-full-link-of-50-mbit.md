@@ -96,7 +96,7 @@ Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to
 
 ## Three seeds of each fault, on a quiet host
 
-`benchmarks/slow_leader.py` stages these runs, and [Performance](../docs/performance.md#a-slow-leader) has their figures. No slow run missed an action or committed one late.
+`benchmarks/slow_leader.py` stages these runs, and 0.9.0's `docs/performance.md` has their figures. No slow run missed an action or committed one late.
 
 ## An heir that turns slow
 

@@ -1,6 +1,6 @@
 # Bug 505: an action that ended during a pause of all members is dated from before it
 
-Found by a model-run tester's checker, once, in [the record after the last fix](testers-of-0.7.0.md#the-record-after-the-last-fix).
+Found by a model-run tester's checker, once, in [the record after the last fix](tests/testers-of-0.7.0.md#the-record-after-the-last-fix).
 
 All five machines were paused for 8.6 s, and a drain ended meanwhile. Its `finished` was the moment at which the pause began, 0.5 s before its target had done.
 

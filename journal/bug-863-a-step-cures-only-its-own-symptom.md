@@ -1,6 +1,6 @@
 # Bug 863: a ladder ends with its first symptom firing, and nobody is paged
 
-**Found by** a [model-run test](testing-runbooks-as-an-sre.md).
+**Found by** a [model-run test](tests/testing-runbooks-as-an-sre.md).
 
 **Cause.** A step that had been followed left the paging to the next step, which pages only for its own symptom.
 

@@ -1,6 +1,6 @@
 # Bug 985: a restart is done although no pod was replaced
 
-**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
+**Found by** [a model-run tester](tests/testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
 
 **Cause.** It asked only whether the rollout was complete. That is also so after `kubectl rollout undo`, and when the partition of a StatefulSet covers the pods. A ladder could then go on to a harsher step, or the agent repeat what a person had undone.
 

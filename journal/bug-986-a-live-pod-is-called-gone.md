@@ -1,6 +1,6 @@
 # Bug 986: `delete_pod` is done, saying "had gone already", while the pod runs
 
-**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
+**Found by** [a model-run tester](tests/testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
 
 **Cause.** A pod whose node was not `host` was taken for a successor. So if the inventory names hosts by address, or a person mistypes one, nothing was evicted and the action was done.
 

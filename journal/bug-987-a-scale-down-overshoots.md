@@ -1,6 +1,6 @@
 # Bug 987: `scale` with `by: -1` takes 12 replicas to 3
 
-**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
+**Found by** [a model-run tester](tests/testing-holds-retention-and-verbs.md), on a real API server. It was in no release.
 
 **Cause.** The new count was cut to `max` in either direction. So the replicas that a person had added beyond `max` all went in one step.
 

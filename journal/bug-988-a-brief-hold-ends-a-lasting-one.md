@@ -1,6 +1,6 @@
 # Bug 988: a hold that expires lets a policy drop one that does not
 
-**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), by reading the code. It was in no release.
+**Found by** [a model-run tester](tests/testing-holds-retention-and-verbs.md), by reading the code. It was in no release.
 
 **Cause.** A policy may drop a held kind if a hold on all kinds covers the same target. That rule is older than expiry, so a hold of a minute passed for one with no end. The renamed kind still began in shadow mode.
 

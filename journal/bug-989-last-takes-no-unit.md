@@ -1,6 +1,6 @@
 # Bug 989: `policy test --last 1d` is refused
 
-**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real cluster.
+**Found by** [a model-run tester](tests/testing-holds-retention-and-verbs.md), on a real cluster.
 
 **Cause.** The option is older than durations with units.
 

@@ -1,6 +1,6 @@
 # Bug 990: a selector did not mean what was typed
 
-**Found by** [model-run testers](testing-holds-retention-and-verbs.md). `hold --select role=db,rack=r0` said that it held, and a database was drained. `role!='db'` passed `policy check`, and the database was rebooted.
+**Found by** [model-run testers](tests/testing-holds-retention-and-verbs.md). `hold --select role=db,rack=r0` said that it held, and a database was drained. `role!='db'` passed `policy check`, and the database was rebooted.
 
 **Cause.** Whatever followed the operator was the value, unless it was in double quotes.
 

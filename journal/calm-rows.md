@@ -51,3 +51,18 @@ The gain in the first seconds is mostly pages that are never touched. Two fifths
 
 `tests/native/test_calm_rows.py` folds odd streams into two tables, of which one may have no calm rows, and compares every byte, stop and hint. It runs under the sanitizers too.
 Each of seven guards of the calm fold was taken out in turn. The test found six, and the seventh, on late samples, once its senders could be held up.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+Nearly every series is healthy, and nearly every service is between deploys. Shards and workers keep those in cheaper forms, which change no answer.
+
+| What | Kept as | Until |
+|---|---|---|
+| A series' only row, while it is clear and its samples are healthy and in time | A [calm row](../src/galewatch/native/calm.h), with a quarter to a half of the bytes | Any other sample comes, or a deploy or an edit |
+| A healthy instance's move, long after any deploy | A [small record](../src/galewatch/evidence/deploys/storage/ledgers.py) beside its service's ledger, with the leaver's rows packed | Something writes to the ledger, or five minutes pass |
+| A service's timeline and ledger | MessagePack | They are read |
+| A target whose last action is over an hour old, in deciders and workers too | [MessagePack](../src/galewatch/packed_dict.py) | Its next action |
+
+A series with several rows, as under an HA pair of Prometheus servers, keeps full ones. So does every series of a sender that is more than 15 s late, so a backlog takes more memory while it lasts.

@@ -6,7 +6,7 @@ A rollback is wrong if the service was already failing when its deploy came. "Fa
 change. The gate makes a series unknown when its condition is redefined. The replicas did not, and read old parts of the
 log under whatever policy was newest.
 
-[Audits](audit.md#missed-actions) had counted 20 to 50 missed rollbacks in each run with policy edits, and had put them down to
+[Audits](tests/audit.md#missed-actions) had counted 20 to 50 missed rollbacks in each run with policy edits, and had put them down to
 the replicas knowing better than the checker. That hid a worse case. A threshold is usually raised because some service sits
 just above it. Such a service stayed "failing" in the replicas until its next deploy, however many days later, and a bad deploy
 was then dismissed.

@@ -91,13 +91,13 @@ Bug 3566 was a wrong undrain, and 0.9.0 has it too. In seed 645, notices of one 
 The timeline was put right, but resets were only ever added to a series. The one at 85.9 s stayed, and broke a run of bad samples at 76.7, 84.9 and 92.5 s. So the other kind's symptom was clear, and held no undo up. The third notice played no part.
 
 A series now gives a reset up when the timeline no longer has that deploy. None of the stored logs changed.
-A row keeps only four samples, and has folded in whatever came before them. So a notice that comes five samples after its repeat is too late to undo the reset. The next whole bad run fires again, but samples between the thresholds leave it clear (3721, an expected failure).
+A row keeps only four samples, and has folded in whatever came before them. So a notice that comes five samples after its repeat is too late to undo the reset. The next whole bad run fires again, but samples between the thresholds left it clear (3721, [since fixed](undos-after-a-reset.md#a-reset-that-cannot-be-given-back)).
 
 ## Deciders that disagree about a redeploy
 
 While that mend was checked, three of 50 random lives gave another digest with several deciders than with one, with the mend and without: seeds 100, 203 and 205, with `rivals`. Several shards alone agreed.
 A redeploy of a version that was rolled back voids symptoms that have `reset_by_deploy`. To know a redeploy, `Redeploys` reads the service's rollbacks from its own decider's targets. For a host's need the service may be another decider's, and then reads as never rolled back.
-So a host's action may rest on samples from before the redeploy, in some layouts only. The mend is to tell every decider of rollbacks, which is a new message and was not made (3720, an expected failure). Only the command line of `tests.check.rehearsed` compares its lives across layouts, which is why no test saw it.
+So a host's action may rest on samples from before the redeploy, in some layouts only. [The mend](another-deciders-targets.md) came later (3720). Only the command line of `tests.check.rehearsed` compared its lives across layouts, which is why no test saw it.
 
 ## What is known of the other two
 

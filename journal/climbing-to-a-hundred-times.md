@@ -108,3 +108,38 @@ An hour of random faults and orders, at 0.3 of the brief's size with two shards 
 ## The brief's size
 
 With the leader killed at the peak of a hard storm, `fea04758` took 2.4 to 2.5 s at p99 where 0.9.0 took 3.0 to 3.3, in [three alternating runs](../docs/performance.md#the-main-job). Its processes took the same CPU and an eighth less memory, and made 29% more calls. Events' acknowledgements were slower in two of the three runs.
+
+## A second climb
+
+Two of those four have been tried on one host: one decider now shares the commons' process, and gates tell gateways how busy they are. One host has neither the cores for this load nor the slow machines.
+Does thirty times now hold for three minutes on 25 machines? If so, do fifty and a hundred, and what gives out first?
+
+Each row is one `ordinary` run on 25 machines, in order. None has a verdict: they were stopped once their profiles were in. The gauges were 60 to 125 ms, and at any time three to five machines lost from a fifth to a half of their time to the hypervisor.
+
+| fleet | commit | what happened | cause |
+|---|---|---|---|
+| Thirty times, 180 s | `fc72928c` | It took everything, with gates mostly 0.3 to 0.5 s late. But workers grew from 33 cores to 48 and then 70, and the one decider's thread from 0.31 to 0.78 | A service that left and returned made every worker [rebuild tables of the whole fleet](what-a-worker-can-leave-out.md). That was 46% of a worker |
+| The same, after its load ended | | Gates fell minutes behind with no events at all, so the record could not be read back | Every shard named every silent host to the commons each second: 300,000 names, twelve times over |
+| Fifty times | `c5c2940e` | Gateways were full for 15 s. Patches' senders ended 80 s behind, and events got 503 throughout | Late patches make events name unlisted instances, and those took 41% of the dealer |
+| Fifty times, `--churn-pace 1` | `62d4b236` | Almost nothing was stored in 100 s, with six of each machine's eight cores idle | Every gateway spent 84% of its thread in TLS handshakes, for senders that had already tried elsewhere. [Pacing them](asking-the-gates-how-busy-they-are.md) cured it |
+| Fifty times | `7e496b1c` | It took 2.4 of 3 million events a second. The rate swung between 0.1 and 6 million, about every 10 s | Two zones had slow machines. All gateways held back together, and then released whole backlogs together |
+| Fifty times, `--churn-pace 1` | `7e496b1c` | It took everything for 40 s, and then fell into the same state | Two zones had slow machines, and a third slipped |
+| A hundred times, 60 s | `6a442fc3` | It was ready in 394 s, and took 1.4 of 6 million | Not profiled. No kind of thread ran over half of the time on average, and shards took 40 cores for half of the events that had cost 23 at fifty times |
+
+On the final code, `fc02725d`, and on slower machines, twenty times held for three minutes with every answer checked. Thirty times took all its events, but its patches fell so far behind that the checker refused the record. [Scale](../docs/scale.md#larger-fleets) has both.
+
+### What was wrong in the first climb
+
+- **The workers' profile was not flat.** It was flat in replays, and in runs of a minute. The rebuilding begins only when names are used again, after 30 to 60 s. Profile a large run late, and in more than one span.
+- **The cold gateways were not busy with first sights of names.** It took a run with four times the senders, which turned 15 s of trouble into a total collapse, for the handshakes to stand out.
+- **The record that "was not completed" at thirty times** probably met the silent hosts too. A benchmark's load simply stops, which is the blackout that no test had at size. Shards now send a bit for each host, and the commons looks only at the bits that have changed.
+- **One decider in the commons' process** cured the lockstep, and was then the limit itself, at about 35 times. Three deciders that [stay awake while they are late](a-late-gate-catches-up.md) replaced it for large fleets.
+
+`--churn-pace 1` spreads the same patches over four times the senders, so that an answer may take 1 s and not 0.25 s before the inventory falls behind the events. It was added to tell capacity from that spiral, and no published figure uses it. It showed that the spiral is not the only limit.
+
+### What stops fifty and a hundred times
+
+1. **Slow machines.** A zone goes at the pace of its slowest shard, and with five machines a zone, two zones nearly always had one. That leaves no zone to spare. Shards can already be moved, so the way on is to move them for being slow, by the idle time that they now report.
+2. **A held-back cluster costs more than a current one.** Its patches are late, so its events are strays. Its samples are late, so they take full rows. And backlogs come in bursts. So capacity after one slip is lower than before it, and fifty times lies between the two.
+3. **Single threads, at a hundred times.** Patches alone would take about 0.8 of the dealer's thread on these cores. The dealer runs 0.58 at fifty times, and the feeders up to 0.7. A hundred times needs the inventory divided among dealers, or cores twice as fast.
+4. **CPU in all.** Fifty times took about 95 of the 200 cores while it held, before the kernel's share. Twice that does not fit on 25 of these machines.

@@ -35,3 +35,18 @@ The starter's disk query, which has three selectors, on Prometheus 3.5.3, three 
 | 10,000 | 1.2 M; 5.5 M | 0.17 to 0.30; 0.48 to 0.54 | 0.02 to 0.07; 0.28 to 0.34 |
 
 The limit on an answer rose from 64 to 256 MiB to match. At a scrape a minute, the tutorial's first decision took 110 s.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+| A value that | Counts |
+|---|---|
+| Combines several series | When all have been scraped again. It does not wait for one that is nearly `unknown_after_s` old, unless that one's last scrape puts the value on another side of a threshold. |
+| Is a constant, as from `or vector(0)`, or the age of a series that has stopped, as in `time() - timestamp(beat)` | Each time all targets have been scraped again, going by `up`, and at least as often as one that cannot be dated |
+| Is dated minutes back by its exporter | When it arrives, from the second sample that a member sees. A rollback takes it to be of that time. |
+| Sums a division, or other arithmetic, in which only ended series have partners | As missing, although its other series go on |
+
+A value is dated through any joins and relabellings. If a query joins on labels that its sum then drops, other subjects' targets may count as its own, and their `up == 0` then holds up its recovery.
+
+With its dates, a query goes in as many GETs of up to 8,000 bytes as it needs. A query that takes several requests asks about a moment 5 s ago, or a third of `every_s` if that is less. It repeats requests until all their answers rest on the same scrapes, so an HA pair behind a balancer costs a few more.

@@ -109,3 +109,31 @@ Splitting the files, and asking by name, changed none.
 - There are 64 partitions, so use a number of deciders that divides 64.
 - Each decider holds the whole fleet's inventory summary.
 - A bad deploy of the whole fleet still has its rollbacks looked at in turn: see [Known issues](../docs/known-issues.md).
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+Targets fall into 64 partitions by a hash of their names, and each decider has some of the partitions. A decider holds its targets' needs, actions and vetoes. It shares no memory with any other part.
+
+| Judged by the target's decider | Judged by the commons |
+|---|---|
+| Premises, look-alikes and votes | `budget`, `exclusive`, `keep`, `brake` and `wait_for` |
+| `hold_down`, `rate` and `window` | The order in which blocked needs get their turns |
+| Whether a stop, a hold or a veto covers the target | Orders that stop, resume, hold, or change a mode, a setting or the policy |
+| Ladders, claims, results and a person's own action | Decisions' numbers, the grouping of pages, outages and incidents |
+
+At the end of each round, all deciders have an *exchange* with the commons (`gate/lockstep.py`):
+
+1. Each decider judges its due needs and claims as far as it can. It sends what its targets now count for, and at most one *ask* for each target.
+2. The commons rules on claims, then on the needs that have waited longest, then on new ones. A grant counts at once, and carries its decision's number. A need that is blocked waits in the commons, and costs nothing until its blocker changes.
+3. Each decider obeys. It never declines a grant, because a target cannot change while its ask is out.
+
+The exchange repeats until nobody asks and nobody is woken. So a need acts in the very round in which its budget is freed, however rare rounds are. An idle round has one exchange, and a busy one usually has a second, nearly empty one.
+If a repeated deploy notice bears on a host's or a tenant's need, the deciders first share that service's rollbacks, which tell whether the notice is a redeploy.
+Each decider then sends its decisions and changed rows, and the commons joins them in an order that does not depend on the number of deciders. The commons stores no counts and no waiters: after a restart, the deciders send them again.
+The digest covers the sum of the rows' hashes, which each decider works out for its own, so the commons opens no row (`gate/state_diff.py`). A decider only reports what has changed in its targets' reasons to page, and the commons groups and routes those.
+
+The deciders also report which hosts and instances have begun or ceased to fail, and from that the commons keeps the [incidents](../docs/incidents.md) (`gate/commons/incidents.py`). While one is on hold, they report that before the round's first exchange, so the hold covers a new member at once.
+
+An order or an edit is a *barrier*. Each decider reports its changed vetoes, and any reason why its targets cannot take a new policy. The commons then judges the order, and sends every decider the new controls. If the order names a target or an action, the decider that has it gives the answer.

@@ -32,3 +32,9 @@ Five machines on one shared host, and a webhook. Each host climbs three steps wi
 |---|---|---|
 | 1 | 7.8, 7.7, 7.8 s | 7.8, 7.8, 7.8 s |
 | 300 | 10.2, 9.6, 9.4 s | 9.8, 9.6, 9.7 s |
+
+## When a host counts as back
+
+The manual leaves these details out. They describe 0.10.0.
+
+An action that took a host out, such as a reboot, holds up an undrain until its symptom has gone. A symptom that only instances show stops counting once they have all left or fallen silent, if one of them reported after that action and the drain came later. If they have left, a report from after the action's `settles_s` is also enough. If only the failing ones have left, the rest need a healthy run. Otherwise the host may never have come back, and the undo pages.

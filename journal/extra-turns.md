@@ -60,3 +60,10 @@ Only the leader's ration of facts and notices did not. By arithmetic, a hundred 
 **Left.** The floor of 250 a second does not back off, so a starved cluster opens slots that it cannot vote on. Workers take head starts on rollbacks that are far back in a line.
 
 **Tests.** `tests/gate/test_extra_turns.py`. It failed for each of five planted mistakes: no turns, no window, no check of lag, one shard's backlog ignored, and turns left out of a reopening.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+A rollback that the arbiter takes for healthy may wait in its shard's *line*, so that thousands at once hold up no other decision (`gate/shard/line.py`). After a burst, the failing ones leave the lines at 250 a second for every 40,000 services, which replicas can surely vote on.
+While the lines are backed up, the dealer adds up to 5,000 *extra turns* a second, as long as fewer than 1,000 slots are open and most workers' reports are recent (`gate/dealer/extra_turns.py`). A need that a rule blocks keeps no slot open, so those behind a full budget are decided as fast as the gates can go.

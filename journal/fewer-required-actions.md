@@ -1,6 +1,6 @@
 # Why did the same storms require 6% fewer actions?
 
-Hard storms 4401 to 4403 required 6,531 actions at `64f4ed3`, and 6,156 at `36452c1`. In between, three of the checker's rules [had been loosened](review-of-checks-changed-for-slices.md) with no counts before and after.
+Hard storms 4401 to 4403 required 6,531 actions at `64f4ed3`, and 6,156 at `36452c1`. In between, three of the checker's rules [had been loosened](tests/review-of-checks-changed-for-slices.md) with no counts before and after.
 
 **It is not the checker.** Each of these judged one record: a full-size hard storm, seed 5001, made at `8ab0d52`. The last two list identical needs.
 

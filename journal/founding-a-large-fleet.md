@@ -70,3 +70,16 @@ The rations already grew with the fleet.
 - **An epoch frees two million slots at once,** about every five minutes at the Target, in the dealer and then in the feeder. It also stores a catalog that is never deleted. Freeing a few slots each round needs another way to read old frames.
 - The feeder stops to cut a slice and copy the graph for each worker that opens, and rebuilds its table of readers whenever groups move.
 - `GET` and `PUT` of the whole inventory, and counting what a selector matches, still take time and memory for the whole fleet.
+
+## Time that the start lost (bug 3373)
+
+At 100 times the first start took 6 to 8 minutes, of which reading and folding the inventory explain about three. These causes came from those runs' logs and from reading. Each has a test that fails without its fix, and none was timed at size.
+
+| what | cause | now |
+|---|---|---|
+| A slow gate started over from a seal several times | It compares its pace with how long its last load took, and at a first start that was 0 s. Each seal of half an inventory thus looked free | Nothing is sealed until the last piece is in. A load is reckoned at 1 µs a series or more, which is 40 s at that size |
+| Shards and workers read the log in the first seconds of load | A machine with only workers started its cache when the first frame was refused | A worker starts it before it loads |
+| A founder whose first call to the log or its gate failed lost its turn | It waited for five turns, of 127 s each at that size, so the next member began after one. Found by reading | It tries again after 1.5 s |
+
+The feeder's pause for a worker's opening is now less than I had thought: 14 ms of CPU at five times, or about 0.3 s at a hundred. A quarter of it went to widening two tables to 64 bits before looking for a bit, and is gone.
+The founder's and the dealer's profiles are flat. The largest single item is a second parse of the file, to refuse repeated keys, at about a fifth of the founder's time. It was left.

@@ -28,3 +28,10 @@ It kept every promise, and its 63 rollbacks took 2.4 s at most, at a load averag
 
 - A bulletin lists its worker's groups and every service that was deployed within the rollback's window, and each worker gets all of them up to four times a second. At a hundred times that is about 0.6 MB each time in a storm, by estimate. It should carry only changes.
 - Every 5 s a worker compares beliefs with all the workers of one other zone, and it keeps a connection to every worker of the cluster.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+To weigh other causes of a deploy's errors, a worker that has only a slice asks its zone's other workers about their services. In a zone of more than twelve, the member gathers those answers for all of them.
+Each answer may bring a *bulletin*: what has changed, since the asker last heard, in which services are in trouble or were just deployed.

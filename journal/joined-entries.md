@@ -72,3 +72,12 @@ A cluster of ten machines was upgraded from 0.9.0 under load, members first, and
 - A call costs a log process 65 to 180 µs, most of it waking up and TLS. The leader still takes 2,500 calls a second from gateways, and about 1,500 for the head, mostly from executors. The latter could be joined by followers too.
 - Frames are still an entry each. There are only 1,250 a second, but the leader and each follower extend a producer's history of 1.3 kB for each batch.
 - A reader makes an object for each record.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+Patches, reports, claims and results are *routine records*. The leader appends those of a round after its frames, [joined](../src/galewatch/log/ledger/joined.py) in one entry, so that members pay for their bytes and not for their number.
+Each record keeps its own position, index and answer. Readers get the records one by one, so gates can set one aside alone.
+A machine that holds no log sends its reports, claims and results to its zone's member, which passes them on to the leader together, at most 10 ms later. If that member fails, the machine writes to the leader itself.
+In an upgrade from 0.9.0, joining begins once all five members run this release.

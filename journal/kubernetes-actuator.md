@@ -128,3 +128,43 @@ leave a person no way to ask for it.
 On a node with no `managedFields`, 0.4.0 could not see a person's uncordon and cordon. The server does begin tracking if
 an update supplies one entry, so the cordon now supplies it. A taint of our own in place of the cordon would show every
 later `kubectl cordon`, but `kubectl uncordon` would then not overrule us, so it was rejected on paper.
+
+## What it writes
+
+The manual leaves these details out. They describe 0.10.0.
+
+Each change carries the label `galewatch.io/attempt`, whose value is `v1.FENCE.ATTEMPT.HASH.STATE`. It tells any machine what became of the attempt, and shuts out earlier ones.
+
+| Under `galewatch.io/` | On | They hold |
+|---|---|---|
+| `action`, `note` | Any target | The latest action, with its state and note |
+| `written-on`, `written-by` | Any target | Which object the labels were written on, and by which Galewatch. A copy's labels are ignored, as are those that an object brings along from another Galewatch |
+| `scaled-HASH` | Workload or autoscaler | The counts before and after the last `scale` of each kind and item, leaving out scales in the other direction, or `undone` |
+| `scaled-over` | Workload or autoscaler | That someone else set the count before a `scale` |
+| `pinned-attempt`, `pinned-to` | Workload | The last `scale` that went to an autoscaler, and that autoscaler's UID |
+| `tainted-by`, `evicting`, `turn`, `taints-of` | Node | The drain, its pods, its place among concurrent drains, and who managed the taints before it |
+| `last-rollback`, `restarting`, `began-on`, `evicting`, `evicting-turn`, `evicting-since`, `evicted` | Workload | The latest rollback, a running restart, the template that a running action found, the pods being evicted, and a `delete_pod`'s turn and wait |
+| `sizes`, `counted`, `throttled-at`, `raised-to` | Quota | Each workload's size, and the limit before and during a loan |
+| `loans`, `lent-to`, `open-to` | Quota | Each workload's loans, who may use them, and the limit for other pods |
+| `woken` | A throttled workload | When its controller was last woken |
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+The taint that a drain adds after a refused eviction is `node.kubernetes.io/unschedulable=galewatch:PreferNoSchedule`. Some operators, such as KubeVirt, deny an eviction and move the pod themselves. So Galewatch asks to evict an operator's last pod if a dry run is denied. If the denial ends between the two requests, the pod goes.
+Evictions go one at a time, so a hanging admission webhook slows a drain to six pods a minute, and makes each check older by the time its eviction takes effect.
+
+If the pod changes in that moment, Kubernetes refuses the eviction but has already charged its disruption budget. It gives that back after two minutes, and the action then goes on.
+
+A rollback takes a Secret that it may not read to be there if the workload's present template names it too.
+
+Under a throttle, a workload that gains no pod from three loans gets the next after 2 minutes, then 4, and so on.
+
+An undo of a `scale` never goes past the count that its action found, other scales aside. If a bound cuts one undo short, the opposite undo takes that much less.
+If 0.8.0 made the scale and another action followed it, the undo fails if someone has set the count since, or if `max` may have cut the scale short.
+
+`delete_pod` refuses a person's request for a pod that does not exist. A StatefulSet's pod that was created after the decision stays, and the action is done. One that may be younger than the last bad sample stays too, and the action fails. The agent decides again if that pod sends bad samples of its own.
+
+A waiting `delete_pod` holds up its service's other actions. So for a last ready pod it waits two minutes at most, and fails at once if the workload has no other replica, or all the others are *broken*: unready, and no longer starting.
+It also fails if its eviction is refused while another pod is broken, or after a deploy, whose rollback it would hold up.

@@ -37,3 +37,14 @@ A dispute pages at once for an alert, a log record or a series with no `job`, an
 | `host` or `node` that is neither the scraper's host nor that of its `exported_node` or `exported_instance` | `up` has it. The `exported_` label wins |
 | `host.name` beside a `k8s.node.name`, `instance`, `service.instance.id` or `server.address` of another host | The other label is the point's own, or names a receiver's target. A point's `server.address` is whom it calls, and is ignored |
 | A Collector's `host.name`, and a target whose address the inventory lacks | You add that address as an alias, or send `k8s.node.name`. If every Collector scrapes only its own host, as by a container's name, set `labels.address` to `[]` |
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+Each machine knows only the `up` series that it was sent itself. An `up` tells only of the series that have its labels. A series with a new label waits for its target's next `up`.
+If a scraper restarts and stops adding a label, series that have that label and value themselves are disputed for ten minutes.
+
+An `instance` that is another host disputes `host` or `node`, unless `up` shows that the exporter wrote those itself.
+
+A disputed fact pages too, but is stored for both subjects, and so is its end. So a look-alike holds even at a gateway that has just started, and has heard no `up`.

@@ -3,7 +3,7 @@
 ## The problem
 
 Log time never falls, so a wrong step forwards lasts: at 90% speed, for ten times its size. Meanwhile every sample looks old, every
-series is unknown, and the agent decides nothing. [An audit](audit.md#what-the-checks-did-catch) on separate machines met this. Two clocks were
+series is unknown, and the agent decides nothing. [An audit](tests/audit.md#what-the-checks-did-catch) on separate machines met this. Two clocks were
 an hour ahead, and a partition left them with one other member.
 
 ## Options

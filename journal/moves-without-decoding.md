@@ -68,3 +68,17 @@ In a slice, a calm move now takes 20 µs of the inventory's own work, and a host
 | 2 | The calls between these | |
 
 Every shard and worker follows every host and tenant that comes or goes, and every worker each service that leaves. That is about two thirds of a slice's work on the inventory, and it does not divide among more of them.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+The dealer has the whole inventory, as a `World`, and each shard and worker has a slice of it, which is a `World` too. So all of them apply patches by the same code, in `policy/patching/`.
+A world keeps names and versions in [packed columns](../src/galewatch/native/texts.py), with no Python object for any. Optional fields, such as labels and aliases, are in dictionaries.
+
+Most patches only move one service's instances. A [kernel](../src/galewatch/native/moves.py) applies such a *move* without decoding it, in the dealer, the feeder and each slice that reads the service. It takes a patch only if Python has found that the service's other fields are unchanged.
+Every patch takes effect at its own position. The deciders and the commons hear of a round's moves at once.
+
+A seal does not stop the dealer to copy the columns. Another thread copies them, while the dealer [keeps the old values](../src/galewatch/native/snapshots.py) of the slots that it writes.
+
+A first inventory of over 60,000 hosts, tenants and services is [logged in pieces](../src/galewatch/gateway/backend/founding.py). The cluster takes no request until the last is in, and another member finishes if the first fails.

@@ -83,3 +83,13 @@ The folder grew by about 220 lines, where I had meant to delete 400. Fair queuei
 - Open slots take room from the window only in an overload. No run shows what that adds.
 - The simulator gives computing no time, so it has no place for this. The model of the gates stands in for it.
 - A sender's share of text is for each gateway, so one that uses five gets five shares.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+Every batch and patch passes one controller in its gateway, which does no IO and reads no clock (`gateway/intake/admission.py`). It gives the request a cost, and admits it, makes it wait its turn, or [refuses](../docs/operations.md#overload) it.
+It goes by how long the gateway's own entries take to be folded in three zones, and by how much of that time the busiest stage had work (`idleness.py`). Each member's first gateway asks the gates and feeders about that, and the zone's other gateways ask it on port +7.
+
+With more than five gateways, each writes frames to the log on a grid, whose gap is 1 ms for each further gateway. It sleeps for up to 20 ms at a time in between, so that it serves requests together, and sends patches whenever it wakes.
+A patch is answered once two marks confirm its entry. The gates that mark give those answers as runs of positions, and so do no work for each patch.

@@ -52,3 +52,13 @@ The new table already kept when each host was last heard. `unheard SIGNAL` now p
 - After a failed scrape, an alert ends `unknown_after_s` later than it did.
 - A fact that names two hosts is stored twice while it holds nothing back.
 - If no label ties an alert to its own `up`, a neighbour's failed scrape still holds its undo, and pages.
+
+## Whose `up` it is
+
+The manual leaves these details out. They describe 0.10.0.
+
+Targets may share a `job` and `instance`. A series then goes by the `up` that names its host, or else its pod, tenant, service or site.
+A scraper's place is named by `cluster`, `k8s.cluster.name`, `prometheus`, `region`, `datacenter`, `dc`, `site`, `env` and `environment`. An alert with none of those goes by an `up` that has just its own other labels, apart from `severity` and devices.
+If no `up` is its own, it goes by all at its address. If there are more than about ten, or they come faster than a few a second, any one's failed scrape holds its alert until none has failed for `unknown_after_s`.
+
+For an alert from an HA pair with replica labels, it is enough that one server reaches the exporter for `resolved_for_s`. When an exporter moves, bad samples from both addresses can make one run, and the time to the new series' start goes by its samples' own dates.

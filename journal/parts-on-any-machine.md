@@ -122,3 +122,15 @@ The way on is to make the first two rows of that table divide, so that the membe
 
 That changes the stored frame, so it needs a release in which the earlier one no longer reads the log. It was not built. Workers are dealt to by group, and would need the same, or groups that are unions of partitions.
 These figures are from before the dealer took a round's patches in one loop.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+A small gate is one process, whose parts pass their messages through a queue, unencoded. Its one shard also reads the dealer's inventory, and so needs no copy. Once the fleet [outgrows that](../docs/operations.md#processes-and-layouts), each part gets a process.
+The history and the dealer stay on the member. The deciders and the commons share one machine. An only decider shares the commons' process too (`gate/parts/arbiter.py`). Several poll for the commons' messages while their gate is late, as it does for theirs, so that slow wake-ups cannot keep it late. Shards run on any machine of the zone (`gate/pipeline/placement.py`). Every layout gives the same marks and seals, so zones may differ.
+
+The member asks each machine's supervisor to start and watch its parts. A connection to port +8 names a process, and the supervisor hands the socket to it, so messages go directly from part to part. A part on another machine reads and writes its share of a seal through the member, and keeps nothing on its own disk.
+At most 16 passes over the log are under way at once, which bounds every queue between the parts.
+
+A shard is a function of its seal and of the dealer's messages since, and the dealer keeps those. The frames that they name are in the log. So when a shard or its machine dies, a new process replays them, and the other parts skip what they have heard already (`gate/pipeline/replay.py`). If any other part fails, the whole gate starts over.

@@ -109,3 +109,19 @@ The first run at a hundred times, on 25 machines, admitted only a quarter of its
 - The history, the dealer, the feeder and the cache each copy every frame's bytes on the member.
 - The feeder still runs on the member. Elsewhere it would need the gate's feed and whole entries over the network.
 - Every consumer scans every row. If that comes to matter, gateways could sort a frame's rows by partition, which would spare the shards.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+member's log ─ frames ─▶ member's cache ─▶ two other caches ─▶ two more each
+         │                                         └─ shared memory ─▶ that machine's shards and workers
+         └─▶ dealer, feeder ─────────────────────────────── plans ───▶
+
+In a large cluster the dealer and the feeder send no plain events. Each machine's *cache* gets the frames as they are stored, decompresses them once, and shares them in memory (`frame_cache/`).
+Each shard and worker has one bit for every series, and picks out the rows whose bits are set. A *plan* tells it which frames come next, and how patches have changed its bits (`evidence/frames/plans.py`).
+
+About one row in a thousand needs names: a fact, a deploy notice, an `up`, or an event whose subject its gateway did not know yet. The dealer or the feeder resolves those against the whole inventory, and sends them with the plan.
+In a fleet of over a million series, the gateway lists such rows in the frame, so the dealer and the feeder do not decompress the rest. They still do if the list may be incomplete, as after an edit of the signals, or if over a thirty-second of the rows are special, as when telemetry names pods that the inventory does not list (`evidence/frames/doubtful.py`).
+
+A cache holds nothing that matters, since a committed frame is the same wherever it is read. A process that gets no answer from a cache reads the log instead, until that cache answers again.

@@ -34,3 +34,13 @@ which is when the first load reports were due, and took about 20 s to load belie
 action was missed, and that run's p99 was the worst of three (2.61 s against 2.33 and 2.40). A burst is the worst time to
 move groups. Holding moves for balance while many slots are open would avoid it. It changes what the gate decides, so it
 needs a version of the rules, and it was not built.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+Each zone shares the groups among its workers, and moves them when a worker comes, goes or is overloaded. Decisions stop waiting for a machine after 1.5 s of silence, and after 20 s its groups move within its zone.
+If a group is silent in three zones, it moves after about 4 s. A worker that is starting or loading is not silent while its supervisor finds it at work. One that reaches no gate is, if others of its zone do.
+A worker that gains or loses over 5,000 services loads its beliefs afresh, and casts no votes meanwhile. So zones take turns to move groups, and the others decide.
+A worker keeps its groups while its loading advances, for up to ten minutes. One that otherwise goes for 60 s without voting, as in a crash loop, gets no groups for ten minutes. That time counts only while another worker of its zone is current. If half of a zone advances but stays behind, on several machines, nothing moves.
+If a member is down, its zone's other machines use another zone's gate. So does a gateway whose gate is a second behind. After five minutes, a worker of the zone [takes the member's place](../docs/recovery.md#healing).

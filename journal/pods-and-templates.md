@@ -85,3 +85,11 @@ shrinks it. Passing that between the five processes would have been lost when al
 
 The guard took a failover during a scale-in or a `Recreate` for a partial list, and would have paged. A workload's own
 `replicas` now vouch for its pods.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+A tag that is pushed again becomes a version such as `latest@0ddba11000`. Nodes may report different digests for one image, so a pushed tag is noticed only after a restart, or once no pod has the first images. A sidecar's image counts too. A push that replaces every pod while discovery is down goes unseen.
+
+A pod that ends on the present version stays listed, as not ready, for up to 20 s. That lets its failure pass to its successor.

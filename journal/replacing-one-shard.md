@@ -48,3 +48,40 @@ Now a worker that is not voting gives its gate 6 s to come to where another gate
 The first version asked only whether another gate was current at the end of the wait. In a chaos run, gates that had started a few seconds apart then made members' workers change gates six times before any load came. The feeder also keeps to its own gate, since coming back would close every worker's share.
 In a storm on 25 machines, 16 workers changed gates. None of them loaded its beliefs again, since a worker leaves its feeder only for another that is current.
 Otherwise a move still costs the worker a load of its beliefs, and a member's worker pays that again when it returns.
+
+## Layouts, in full
+
+The manual leaves these details out. They describe 0.10.0.
+
+A machine picks its number of processes from the fleet's size and its cores. Up to 420,000 series, that is one of each kind, and a member's whole gate is one process. A larger fleet's gate is divided into [parts](../docs/architecture.md#the-gate), each with a process of its own:
+
+| Process | One for every | At most | Runs on |
+|---|---|---|---|
+| Worker | 400,000 series | 8 a machine | Machines that are not members, if the zone has any |
+| Gateway | 1,800,000 series | 6 a machine | Every machine |
+| Dealer | Zone | 1 | The member |
+| Shard | 550,000 series | 32 a zone | The machines of the zone that would be least busy in a storm |
+| Decider | 1,100,000 series | With the commons, half of the member's cores | The member, or one other machine if the member lacks the cores |
+| Commons | Zone | 1 | The deciders' machine. An only decider runs within this process |
+| [Cache](../docs/architecture.md#a-large-fleet) | Machine | 1 | The member, and each machine with shards or workers |
+
+A machine that is no member gives three eighths of its cores to workers, and as many to shards. Each kind gets up to seven tenths if a process would otherwise have over 1,350,000 series. So four million services, on 25 machines of 8 cores, have 22 shards and 20 workers in each zone.
+From seven million series, a member whose zone has three other machines runs no shards.
+To fix any of the numbers, give `galewatch node` an option such as `--processes gateways=2,workers=2,shards=4,deciders=2`, or set `GALEWATCH_PROCESSES`. `shards` and `deciders` count only on a member, and apply to its whole zone. `shards=0` keeps the gate in one process.
+No decision depends on the layout, so zones may differ. In a member's `/v1/status`, `gate.parts` says where each part runs and how far it has come.
+
+The layout changes while the cluster runs, one zone at a time:
+
+| If | Then |
+|---|---|
+| The fleet outgrows the layout by a quarter | The gate starts again from its newest seal, with more parts. It keeps them when the fleet shrinks, until the member restarts. |
+| A shard dies or hangs | A new process loads that shard's share of the last seal, and replays what it missed. The gate's other parts keep their state, and wait for it. |
+| A cache dies, or does not answer for 2 s | Its machine's shards and workers read the log themselves until it answers again. So do the caches that read from it, after 1 s. |
+| A machine with shards dies, or is silent for 4 s | Its shards are replaced in the same way, on the zone's other machines. |
+| A machine joins the zone, or has been back for a minute | Shards move to it, just after the next seal. |
+| The dealer, a decider or the commons fails, or a shard fails again before it has caught up | The whole gate starts again from its newest seal, on the machines that answer. |
+
+The other zones' gates confirm decisions meanwhile. If a gate stays over 8 s behind while another is current, its zone's workers use that other gate until their own has caught up.
+A member uses only machines with its own release, so its gate may run on it alone in the middle of an upgrade.
+The dealer keeps the patches and votes that it has sent to its shards since the last seal, and a new shard reads the events from the log again. It allows those messages 200 bytes of memory for each series, from 256 MiB to 4 GiB. Beyond that, a shard's death restarts the whole gate.
+A cache keeps the last 20 s of events, at about 16 bytes each and 1.5 GiB at most.

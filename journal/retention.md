@@ -51,3 +51,10 @@ I expected that to silence any saw-tooth. It cannot silence a rise that would fi
 - `experiments/retention_soak.py` is the run on real clocks. With `--archive` and the real minimum of an hour, it ran for 127 minutes at `39ed4a00` on a crowded host, and passed.
   Through 138 kills, freezes and wipes, the peak of the last third of the time after deletion began was 0.97 times that of the first, about 1.5 GB for five disks. The last wiped member rejoined.
   Other work filled the host's disk in the last two minutes. The data fell by half just then, which was not traced.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+One archived seal is kept for every 43 minutes. An archive that you unset, or are still moving from, holds part of the log, and so loses its old segments too. Nothing is deleted from one that a move has finished with.
+After a recovery, what earlier generations archived stays, even where a move has copied it, since the original cluster may still need it.

@@ -3,7 +3,7 @@
 ## The problem
 
 Decisions are a function of the log, and a released log must replay to the same decisions for ever. A model-run
-[audit](audit.md) that gave orders and edited the inventory under faults then found eight ways to a wrong action.
+[audit](tests/audit.md) that gave orders and edited the inventory under faults then found eight ways to a wrong action.
 Fixing any of them changes that function.
 
 | what happened under version 1 | under version 2 |

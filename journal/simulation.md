@@ -42,7 +42,7 @@ One bug was in durability, and the others in liveness or repair. No run lost an 
 The first is in no core at all, so a simulator with its own drivers could not have found it.
 
 The first long run (120,000 `log` and 6,000 `system` seeds from 1,000,000, at `ac27246`) failed four: the last two
-rows above, and two of the simulator's own. The second, on new seeds after those fixes, is in [Earlier fault runs](earlier-fault-runs.md).
+rows above, and two of the simulator's own. The second, on new seeds after those fixes, is in [Earlier fault runs](tests/earlier-fault-runs.md).
 
 ## Wrong guesses
 
@@ -67,3 +67,26 @@ rows above, and two of the simulator's own. The second, on new seeds after those
 
 Besides [those in the manual](../docs/testing.md#simulation): progress is demanded after faults, and not during them. Seals never find the disk full. After a restore, only the calls to the target are checked of the history that was lost.
 The scopes that run every process have no policy changes, holds or approvals. A `log` seed takes about 0.25 CPU-seconds, and any other 10 to 30.
+
+## Scopes
+
+The manual leaves these details out. They describe 0.10.0.
+
+After a restore, only the calls to the actuator are checked for the history that was lost.
+The `system` scope also folds its log again with several shards and deciders. It holds up the messages between them at random, kills and replaces shards, and requires the marks and seals of one process.
+
+| Scope | What it runs |
+|---|---|
+| `log`, `joining`, `retention` | The log alone: plain, with joined records, and with deletion |
+| `system` | Every process of every machine, judged by the checker |
+| `changes`, `healing`, `disasters`, `upgrades`, `discovery` | The same, with changing machines, lost members, a restore, an upgrade or a failing source |
+| `restores`, `signals` | Gates that are restored at random entries, under random policies |
+| `runbooks`, `rough-runbooks`, `holds` | Random ladders, label parameters, windows and holds |
+| `restraints` | The same, with several people's stops, vetoes, brakes for racks and senders that lag |
+| `patches` | A fleet that is founded in pieces and then patched many times a round, by gates of two layouts |
+| `pools` | A rough life with a budget and a brake for each value of a label, while hosts change that label |
+| `teams` | A rough life in which people with scoped tokens give orders, while targets pass between teams |
+| `waits` | Two sites whose ladders wait for a health that fails, wavers and falls silent |
+| `sites` | Three sites with the same names, two of which have storms and outages |
+| `incidents` | Racks that fail in waves, while people approve, cancel, retry and hold whole incidents |
+| `episodes` | Ladders and several kinds of drain, under edits, refusals and people's orders |

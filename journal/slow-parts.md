@@ -39,3 +39,9 @@ Its readers also stay with it.
 
 Three more runs were void: I copied the source in the middle of a pull, and no cluster started. With no fault, at `--scale 0.25` and seed 11101, p99 to a decision was 2.24 s.
 The six runs of a shard, worker or dealer with seed 11102 after the fixes also had [a window of patches](twice-the-load.md#a-window-of-patches), which was not kept. The struck machine refused no patch in them.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+A producer gets one 503, so that it tries another machine, if this one is short of processor time and kept it waiting. So it may, once a minute at most, if its batches take over 0.25 s to arrive. A sender with no `producer` is served and told `Connection: close` instead, so that a load balancer can move it.

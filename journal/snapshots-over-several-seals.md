@@ -45,3 +45,9 @@ The first row is the gain of the batches alone, since both write the same snapsh
 ## What stands in the way now
 
 An `Install` is still one message, of up to about 110 MB, and its receiver restores it in one step.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+Each sealed segment brings the log's own snapshot up to date. With over 2,048 producers, a new snapshot is [written over several seals](../src/galewatch/log/storage/snapshot_file.py), so that no member pauses for it.

@@ -82,3 +82,18 @@ The first real change came minutes after the first recording: a page was reworde
 - No log has a hand-over between releases, which `tests/formats` covers. Labels in doubt are thinly covered: 10 of the 28 branches in `gate/arbiter/doubts.py`.
 - Transcripts leave out the overview's budgets, holds and actions in force, what replicas are told, and notices to receivers. Most of those show only through later decisions.
 - Shards run in the test's process, with their messages as bytes. The C code's branches were not measured.
+
+## Working with them
+
+The manual leaves these details out. They describe 0.10.0.
+
+It also restores the gate from seals at random entries, for some logs in several shards, and requires the same marks and seals as one process.
+
+    pytest -n 4 tests/stored_logs
+    xzcat tests/stored_logs/transcripts/walk-0.txt.xz    # read a transcript
+    python -m tests.stored_logs.refresh                  # rewrite the transcripts, and print the differences
+    python -m tests.stored_logs.record walk:12           # store a new log; --help lists the sources
+    python -m tests.stored_logs.plant                    # show which planted bugs the test finds
+
+A change of structure must leave the transcripts alone, and should need to port only `driver.py`. After a deliberate change of rule or wording, refresh them, and explain the differences in the journal.
+A transcript says what the gate did, and not that this was right. Votes and claims are stored as they were cast, so after a log's first difference they may no longer fit, and only that one needs a cause.

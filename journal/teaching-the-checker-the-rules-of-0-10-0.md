@@ -193,3 +193,37 @@ That message needs an action that has an outcome, although it was cancelled, was
 A request ends its round, and results take effect at a round's end. So if the action's result is in that round, both have the same position. The gate hears the result first, and judges the action as the agent's. The checker counted a merge *at* that position as earlier.
 
 `tests/check/test_merges.py` stages that round with the real gate, and gave the same message. The checker now counts only merges before the position. That holds for claims too, where the old reading was lenient: a claim in the request's round escaped the checks of its premises and holds.
+
+## What it judges
+
+The manual leaves these details out. They describe 0.10.0.
+
+| It judges | It does not judge |
+|---|---|
+| Plain events, including those of a sender that is catching up, and the page `behind` | Queries, aliases and unlisted pods |
+| Hosts' samples from remote write, with their declared or discovered interval, stale markers, `up`, moved exporters and counters | Scrapes of instances or facts, replica labels and counters' start times |
+| That a host which two clusters report on gets a page and no action | The setting `match`, which ends that wait |
+| Hosts' alerts, and how long an undo waits for them | Receivers, and what discovery holds in doubt |
+| Declared rules, implied caps, stops, holds and vetoes | Whether a dismissed need is reviewed, and the rules among shadow actions |
+| Modes by selector, the mode that an undo takes from its action, and that each step after a shadow is one | That a shadow is followed by its next step, and the counts of `GET /v1/report` |
+| That an actuator's 409 fails its action | Whether a 409 after the whole cluster's outage should have stopped it, by its `fenced` |
+| Pages for limits, blocked actions, ladders and failing deploys | The page `old_veto`, a veto's 30 days, and that `deploy cannot tell` comes after 13 s and not 60 |
+| Each site's actuator, source, caps and clock of silence, and that no evidence or cause crosses between sites | Sites that share a source, how telemetry is routed to a site, and which site a page names |
+| Each scoped order at its own position, what a scoped hold covers at each moment, and whose word a scoped token lifts | Labels in doubt, the role `approve`, successors' names and `GET /v1/orders` |
+| `wait_for` at the commit and the claim, signals of sites, and the page for a long wait | The order in which waiting needs go, and when that page ends |
+| Which step a `retry` admits, and whom an incident's orders and holds cover | Those orders' answers, and a run with such an order unless its incident was read after every round |
+| That an incident's hosts are the failing hosts of its rack, if the record has reads of it | Which services join an incident, whether one should have opened, and when it closes |
+| That a deploy is excused only by a majority of votes | Whether the replicas should have blamed a dependency or a cycle |
+
+It is lenient in three cases that the log might settle: a ladder's page once its episode may have ended, a symptom of two premises that may have come before any action, and an undo after only a departed instance has reported.
+`tests/known_bugs/test_unjudged_input.py` has expected failures for the main gaps.
+
+Up to 16 processes read the log, and then each replays a share of the subjects, with all orders and edits. One process replays them all if a subject's samples can bear on another's needs: under a brake, a `wait_for` rule, a `silent_for_s` condition or a host's action that has no undo, once a series has fallen silent, or if the record has reads of incidents.
+
+The log does not show which protocol brought an event, which interval was discovered, or that a notice came with no time, so the sender adds that to the record. These commands have the checker judge the real gate in one process:
+
+    python -m tests.check.rehearsed 0 400            # on random policies
+    python -m tests.check.rehearsed 0 40 racks caps  # with options, which that file lists
+    python -m tests.check.rehearsed 0 400 mixed      # with three options drawn for each seed
+    python -m tests.check.rehearsed 0 40 teams mixed # or sites, waits, retries or incidents
+    python -m tests.check.scraped 0 40               # on remote write and alerts

@@ -72,3 +72,12 @@ The bandwidth halves as planned. In the second row the followers were starved, s
 - An ordinary day leaves 120,000 segments or markers in one folder, which was not tried.
 - A hundred times has not run on cores that could carry its load. Ordinarily the leader's thread took 0.75 and a follower's 0.37, and nothing was refused, but the load ran 1.3 s late at the median. Before relays and joining by zone it had been 0.73 and 0.25, so **those two gained no CPU there.**
   The storm's two halves took 0.46 and 0.71 of the leader's thread on a crowded host, so the storm may well fill that thread. With joined entries alone, the whole storm took 1.3.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+The leader sends new entries to its two quickest followers, which with itself make a majority. The other two get them once they have committed.
+While more than 8 MiB a second commits, those two [take them from the quick followers](../src/galewatch/log/raft/relay_plan.py), so the leader sends each entry twice and not four times. It still serves any follower that falls behind, or that a late commit needs.
+
+Off loopback, a helper thread encrypts and sends each large message.

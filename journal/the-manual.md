@@ -42,7 +42,7 @@ The tutorial, walk-through, cookbook, chart's page and guarantees were only touc
 ## What was dropped
 
 Only `performance.md` and `scale.md` give measurements now. The other pages' tables of single runs on busy hosts went, among them the stale costs of telemetry.
-So did an estimate for four million services, which assumed a gate of one process. [A later comparison](readers-of-0.8.0.md#what-the-cut-had-lost) moved those tables into the journal, and made a new estimate.
+So did an estimate for four million services, which assumed a gate of one process. [A later comparison](tests/readers-of-0.8.0.md#what-the-cut-had-lost) moved those tables into the journal, and made a new estimate.
 
 ## Checks, and a wrong guess
 
@@ -51,3 +51,21 @@ options, fields and labels, which were put back. It cannot show that every sente
 
 Reading the source found page keys that had never been listed, such as `unmatched SIGNAL` and `inventory_held`. It also settled a contradiction: the guarantees said that deploy notices in a batch that is set aside
 count for nothing, but they do count. Trying the commands showed that there is no `inventory schema`. `tests/test_docs.py` now also checks each mention of a page in the source, tests, examples, chart, changelog and journal.
+
+## The second cut, for 0.10.0
+
+The manual had grown back to 59,700 words by `wc -w`, and the goal was 38,000 with no fact lost. **It stopped at about 50,000.** About 6,000 of those are known issues and measurements, and 3,000 are the bars of tables.
+
+| What was done | What it gave |
+|---|---|
+| Each fact said once, and a rule in place of its list of exceptions. A sum's rows in the table of queries became "a healthy value counts only if the bad series can still be seen" | 10 to 20% of the reference pages. I had guessed 25%, but whole sentences are longer than the fragments that they replaced |
+| Inner designs, thresholds and cases that a user cannot act on moved to the ends of their entries here, mostly word for word | About 8,000 words. That shortens what a user reads, and not the repository |
+| Options left to `--help`, and routes' parameters to the OpenAPI file | About 1,500 words. Both were read first: the policy's JSON Schema has no default labels, and OpenAPI does not explain a decision's fields, so those stayed |
+| The changelog lists a step once, under the newest release that needs it, and leaves fixed bugs to [their index](bugs.md) | 18,300 words to 5,000. Five releases had each asked for `rbac.yaml` again |
+
+What is left is nearly all fields, limits, pages' keys and steps. Reaching 38,000 would mean moving those out too, which would leave a user without them.
+
+**Checks.** A script listed each name in backticks, each number and each sentence of the old pages that had no close match in the new pages or the moved text. Reading those lists put back about twenty facts. The examples of the API and of a patch were sent to a real cluster. No independent reader has read the new pages.
+
+The manual had contradicted the code in five places. The chart's page pushed the image under 0.9.0's tag. The guarantees left `wait_for` out of the rules that bind only the agent. The list of pages said that a dead machine's PagerDuty incident must always be resolved by hand, though removing the machine resolves it.
+`retract` lacked the `-m` that every order was said to take, and the OpenAPI file said that `/v1/log` starts at 1, and not at the oldest position that is kept.

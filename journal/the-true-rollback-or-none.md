@@ -159,3 +159,30 @@ The errors then stopped before another whole run. No cycle or notice had a part 
 The last three rows were run afterwards, to see whether that is a trend. It is none. The shared misses were not traced: nearly all end with the replicas blaming a dependency.
 
 Nothing else was timed, since the host's load average was about 100. A patch that ends a version writes one more field, and a deploy that has ceased to fire reads its instances once more.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+| Why it is unknown | What settles it |
+|---|---|
+| Its instances fell silent some time before they were replaced, so their errors may only be late. | Two minutes. To spare the wait, remove instances from the inventory as they stop, or send their stale markers. If a new instance takes the id or an alias of one meanwhile, the version stays unknown. |
+| Its samples were all bad, but too few to fire. That may be a warm-up or a failure. | A healthy sample in the minute after the next notice, from an instance that is still listed with it. That counts after two minutes, since the inventory may lag. |
+| Only the inventory named it, while the service was failing, and no healthy sample followed. That change has no date, so the errors may be its own. | One healthy sample before the next deploy. |
+| An instance fired before it was listed, and then flapped. | A whole healthy run before the next deploy. |
+| An edit or a label brought a stricter condition after it was replaced. | Samples of it that meet the new condition, and are under five minutes old. |
+
+With several kinds of rollback, each judges by its own `on_more_than`, and also passes over a version that fails on another kind's condition.
+
+No rollback goes to a version whose name has over 1,024 characters. A failed rollback that a person resolves as `done` counts as a rollback. A version whose notice came between the claim and the result of a rollback whose executor died counts as deployed again.
+
+For a service that lists only `hosts`: A host that replaced a healthy one after the errors began does not count, while the inventory's `version` has not followed the deploy. A host that joined less than 5 s before a notice may have come with that deploy, so its samples alone do not show that the old version was well.
+
+| A rollback waits | For how long |
+|---|---|
+| For each dependency's next sample | With a 30 s scrape, it may page as `escalated` after 13 s, and follow after 30 s. |
+| If its neighbours have just begun to fail | Up to 8 s. |
+| If it had healthy samples for 2 s, and has a dependency or other services have just begun to fail | Until 8 s after its errors began. |
+| If every worker has restarted since its errors began, and a neighbour has 1 to 2% errors | Until those fall, since replicas keep each series' usual level only in memory. It pages as `escalated`. |
+
+If the doubt behind `deploy cannot tell` ends in another reason not to roll back, a page for that reason takes its place. The 60 s before a page restart only once the failing instances' successors are seen to be well. `cut short` takes as many departures in a row as instances run the version, and at least six unless two of them fired, or else that most fired and then left or fell silent. Under `not ready`, predecessors that were in another Prometheus job stay listed for ten minutes, since that job may only be late.

@@ -9,7 +9,7 @@ So its fixes, tests, manual and journal were kept, and its tuning and the demo's
 
 The split was by file, since the commits were gone. Those entries, and these with their figures, describe code that had the patch:
 [the figures of 0.8.0](figures-of-0.8.0.md), [faults at ten times](faults-at-ten-times.md), [an hour of faults](an-hour-of-faults.md), [twice the load](twice-the-load.md), [slow parts](slow-parts.md),
-[upgrading](upgrading-under-load.md) and [growing](growing-under-load.md) under load, and [the audit](audit-0.8.0.md). The commits that they name are not in this history.
+[upgrading](upgrading-under-load.md) and [growing](growing-under-load.md) under load, and [the audit](tests/audit-0.8.0.md). The commits that they name are not in this history.
 
 The patch shifts the simulator's timing, under which two seeds had been marked as expected failures. Without it they must pass again.
 

@@ -81,3 +81,17 @@ CPU seconds to read a list of 20,000 targets against the inventory, three times 
 |---|---|---|
 | Whole | 1.75, 1.55, 1.39 | 1.53, 1.52, 1.75 |
 | With a tenth missing | 1.59, 1.42, 1.41 | 1.71, 1.87, 1.99 |
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+| If the readings differ in | The inventory has | The agent |
+|---|---|---|
+| A label, rack, group or tenant | The value with the missing targets. The label `galewatch.io/or/NAME` has the other. | Waits and pages `in_doubt KIND`, if that could decide a hold, a `select`, an override, a rule per rack or a brake. A condition goes by whichever value's threshold fires sooner, so such a fault pages too. If one is `above` and the other `below`, it goes by the inventory's value. |
+| Whether a host is ready | A ready host, with the label `galewatch.io/ready-in-doubt` | Lets it widen no budget, and does not count on its instances |
+| Whether an instance serves, which is also unknown until it is scraped again | An unready instance, and that label on its service | Does not count on it, but lets a `keep` rule guard its host as if it served |
+| Protection | The protection | Pages in place of the action |
+| Version | The version with the missing targets | Sees no deploy yet |
+
+`inventory accept` removes only the loss that it names. What Prometheus lacked before the loss is no part of it, and stays for its ten minutes.

@@ -19,3 +19,17 @@ A deploy now also announces the series that it leaves clear, if an undo reads th
 **Cost.** Such an undo comes up to one run later, also after a new instance joins. A policy with no undo on such a condition, like the default one, does no more work than one lookup for each reset.
 
 **Left.** The later reset still stands after a notice redates its deploy, so the condition fires up to one run late. A labelled series that was reset and then falls silent is forgotten, as any clear one is.
+
+## A reset that cannot be given back
+
+A notice that comes after its own repeat shows that the repeat reset nothing, and the series gives that reset up. But a row keeps four samples, and has folded in whatever came before them.
+After five, the reset stayed (bug 3721). With values between the thresholds, a symptom that stood read as clear, and a host was undrained in spite of it.
+
+| Option | Result |
+|---|---|
+| Keep a second machine in each row, which has not taken the reset | Not built. It makes every full row larger, for an order of notices that is rare. |
+| Fire again if the reset is what cleared the row | Not built. It misses a bad run that the reset cut in two, and a run from before the true deploy must not fire. |
+| The row is unknown, and owes a healthy run | Chosen. A row is spared if a whole run, or a newer deploy, has given it its state since, because it would be the same without the reset. |
+
+The undo then waits, and `other_cause KIND` pages after 60 s. Four cases of `test_a_symptom_that_a_repeat_seemed_to_clear_holds_an_undo_up` failed before the fix, and no stored log changed.
+The price is that such a row supports no new action until its next whole bad run, and that it holds an undo up even if it had never been bad.

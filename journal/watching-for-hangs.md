@@ -25,3 +25,16 @@ The parent is the supervisor, or for a gate's parts the gate. The parent counts 
 
 **Not covered.** A supervisor that hangs is paged for, but only its service manager can replace it. Tasks that may rightly wait for ever, such as a server's listener, are not watched.
 A part that spins on one gate alone is mostly replaced by a skip to the next seal, with no page.
+
+## The limits
+
+The manual leaves these details out. They describe 0.10.0.
+
+| Process | May be stopped or blocked for | May compute one step for |
+|---|---|---|
+| Log, executor, cache, first gateway | 45 s | 60 s of CPU time |
+| Any other gateway | 15 s | 15 s |
+| Gate, worker, feeder, discovery | 45 s | 120 s |
+| A gate's dealer, shard, decider or commons | 15 s | 120 s |
+
+A process is also replaced if one of its main tasks has not woken for 75 s. One that is killed before its loop has first turned gets twice as long for its next start.

@@ -49,3 +49,11 @@ The same tester damaged five real disks by rot and zeros, each in another place,
 `tests/recovery/test_after_a_start.py`, `tests/recovery/test_lost_history.py`, `tests/operations/test_retractions_across_edits.py` and `tests/actuators/kubernetes/test_scales_of_0_8_0.py`.
 
 A disk in doubt needs room for one more copy of its open segments, about 32 MiB each, before it can start. `backup` and `recover` read the chunks once more. None of this was timed.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+A sealed segment that is damaged everywhere is pieced together, if each record is whole in some copy, or most copies agree on its sectors.
+
+`backup` also refuses a member that has not yet replaced a damaged file. A gap with no seal after it is refused even with `--accept-gaps`, since a recovered log would end there.

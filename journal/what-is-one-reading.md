@@ -101,3 +101,14 @@ Eleven bad samples 2 s apart, with no replica label, may likewise be two scrapes
 - A replay at 1.05 times real time passes for a late sender, and one at 1.1 times does not. So does one that stalls within its first two seconds.
 - Bug 2054 has no fix. A checker that counts 20 errors in each run, and an agent that passes on a kernel's unchanging 20, send the same total under ever new start times. The second must not be drained, so both page.
   That page took 30 s, and now takes six samples and one `rate_s`.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+An OTLP metric counts as scraped if it has a `job`, or its resource has `server.address`, `server.port` or `url.scheme`, as a Collector's Prometheus receiver gives it.
+Galewatch knows a recording rule by a `:` in its name, a missing `job` or `instance`, or timestamps that differ from those of its target's `up`.
+
+A sample is late if it takes over 15 s to arrive, or that plus `every_s` for a query. The first late sample puts its series behind, and so does each that is over a second less late than those before it.
+That lasts until a sample comes in time, or none has gained for 15 s, or for one scrape if that is longer. So a sender that is always late waits only once for each series, and so for each new pod. If its lag plus one scrape is over `unknown_after_s`, it waits at each fault.
+A sender that gains during that wait is replaying, and stays behind if it stalls. If it settles at a steady lag, its series waits 15 s to show that, and then once more.

@@ -42,3 +42,13 @@ Old and new alternately, twice, at a load of about 40. One executor's paging ran
 | A patch while 10 or 20,000 sources stand, and a receiver is set | 1, 6 ms | 2, 50 ms |
 
 A page that is raised again while a pager or an Alertmanager is set costs one more record in the log.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+A machine that gets a 429 from PagerDuty waits at least 30 s. A page or resolve for PagerDuty or Alertmanager is checked just before it leaves. If it is out of date by the time it arrives, its sender follows it with the opposite.
+In case that sender has died, each resolve is sent to PagerDuty again after 1, 5, 15 and 60 minutes. At most 30 such repeats go out in a minute, so after a storm they come later.
+A trigger that arrives over an hour late leaves its incident open.
+
+If a receiver is unset, only the targets that its last `where` matches count towards its resolves.

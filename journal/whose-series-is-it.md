@@ -55,3 +55,11 @@ and an interrupted run now resumes.
 
 One table of 1,000 served all signals, so a crowd of pods hid a misspelt host. Each signal now has 10,000, in order of last hearing. Plain eviction of the oldest
 would hide a whole unmatched fleet, since no name would stay long enough to page. So a full table drops the silent, and only ten others a second.
+
+## Finer rules
+
+The manual leaves these details out. They describe 0.10.0.
+
+An OTLP point's attribute beats its resource's. A Collector's scrape target is its `server.address`. An SDK's `host.name` that is really its pod's name gives way to that pod's node, and a ServiceMonitor's `service` to its `pod`.
+
+A job that scrapes pods through a Kubernetes Service adds that Service's name as `service`. If the series' address is a listed instance in the same namespace, that instance decides, unless the signal is a service's and the inventory has a service of that name.

@@ -26,3 +26,9 @@ So the first option is used for them, but only under a policy with an undo or a 
 
 A slice no longer takes surveys of its own. One with under 50 subjects used to count silence by log time, so where heartbeats are sparse it may now lose its head start of one call.
 A large cluster was not timed, and nor was 0.8.0 beside it.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+The dealer surveys the shards every five seconds. In a fleet of over 100,000 services it does not wait for their answers, and shares them a second later, or two if a host or a tenant has an alert. A missed heartbeat fires that much later.

@@ -63,3 +63,9 @@ The slowest drains come just after the 40,000 notices, which are one entry and t
 
 - Halving the cost needs readings, verdicts and surveys done for many needs at once, in columns. No part of that was built.
 - A calm patch made 143 Python calls in a shard before the first row above. It still writes its service's ledger, and a series' rows are as large as before.
+
+## The design in outline
+
+The manual leaves these details out. They describe 0.10.0.
+
+A worker that is short of CPU makes fewer calls. Past half a second of lag its second groups wait until a slot has been open for 2 s, and past a second so do all but the first three replicas. One that is too far behind to vote only folds, until it has caught up.

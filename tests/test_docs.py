@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parent.parent
-PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md")), ROOT / "journal/README.md"]
+JOURNAL_INDEXES = sorted((ROOT / "journal").rglob("README.md"))
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md")), *JOURNAL_INDEXES]
 TEXT_SUFFIXES = {".md", ".py", ".c", ".h", ".js", ".yaml", ".yml", ".service", ".txt"}
 
 
@@ -47,6 +48,8 @@ def test_the_architecture_names_only_source_files_that_exist():
 
 
 def test_the_readme_lists_every_page_and_the_journal_every_entry():
-    for index, folder in (ROOT / "README.md", "docs"), (ROOT / "journal/README.md", "journal"):
-        pages = {page.name for page in (ROOT / folder).glob("*.md")} - {"README.md"}
-        assert {name for name in pages if f"{name})" not in index.read_text()} == set()
+    folders = {ROOT / "README.md": ROOT / "docs"} | {index: index.parent for index in JOURNAL_INDEXES}
+    for index, folder in folders.items():
+        text = index.read_text()
+        pages = {page.name for page in folder.glob("*.md")} - {"README.md"}
+        assert {name for name in pages if f"{name})" not in text} == set()

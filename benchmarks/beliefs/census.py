@@ -25,11 +25,15 @@ def census(root: object, size_of: Callable[[object], int] = sys.getsizeof) -> Co
         if id(item) in seen or callable(item) or isinstance(item, ModuleType):
             continue
         seen[id(item)] = item
-        sizes[" ".join(path)] += size_of(item) + (item.nbytes if isinstance(item, memoryview) else 0)
+        sizes[" ".join(path)] += size_of(item) + _viewed_bytes(item)
         for name, value in _fields(item).items():
             queue.append((value, (*path[1 - FIELDS_NAMED :], f"{type(item).__name__}.{name}")))
         queue.extend((each, path) for each in _contents(item))
     return sizes
+
+
+def _viewed_bytes(item: object) -> int:
+    return memoryview(item).nbytes if isinstance(item, memoryview | msgspec.Raw) else 0
 
 
 def _fields(item: object) -> dict[str, object]:
@@ -40,5 +44,5 @@ def _fields(item: object) -> dict[str, object]:
 
 def _contents(item: object) -> list[object]:
     if isinstance(item, dict):
-        return [*item, *item.values()]
+        return [*item, *dict.values(item)]  # Packed ones count as they are.
     return [item.base] if isinstance(item, np.ndarray) else gc.get_referents(item)

@@ -35,6 +35,7 @@ from galewatch.gate.gate import Gate, blank_checkpoint
 from galewatch.gate.messages import ArbiterBatch
 from galewatch.gate.news import News
 from galewatch.gate.parts import assembly, shard
+from galewatch.gate.parts.arbiter import ArbiterPart
 from galewatch.gate.parts.commons import CommonsPart
 from galewatch.gate.pipeline.garbage import LockstepCollector
 from galewatch.gate.transport import COMMONS, DEALER, Address, Layout, Send
@@ -88,7 +89,7 @@ def deal(taped: Round, layout: Layout) -> list[Letter]:
         message = assembly.decode(DEALER, COMMONS, encoded)
         own = assembly.encode(batch_for_deciders(message)) if type(message) is ArbiterBatch else encoded
         letters += [
-            *((DEALER, decider, own) for decider in layout.decider_addresses),
+            *((DEALER, decider, own) for decider in layout.separate_deciders),
             (DEALER, COMMONS, encoded),
         ]
     return letters
@@ -99,20 +100,24 @@ def phases(tape: list[Round], layout: Layout) -> list[list[list[Letter]]]:
     return [[deal(taped, layout) for taped in tape if taped.is_storm == storm] for storm in (False, True)]
 
 
+def memory_of(part: Any) -> Any:
+    return (part.commons if isinstance(part, ArbiterPart) else part).memory
+
+
 class OneThread:
     """Runs all parts in turn, and keeps a clock for each as if it had a core to itself."""
 
     def __init__(self, layout: Layout) -> None:
         self.parts: dict[Address, Any] = {
             address: assembly.open_part(address, layout, None, self._post, blank_checkpoint)
-            for address in (*layout.decider_addresses, COMMONS)
+            for address in (*layout.separate_deciders, COMMONS)
         }
         self.clocks: dict[Address, float] = dict.fromkeys(self.parts, 0.0)
         self.cpu_s: dict[Address, float] = dict.fromkeys(self.parts, 0.0)
         self.sent = Counter[str]()
         self._queue = deque[tuple[float, Letter]]()
         self._running, self._clock_offset = COMMONS, 0.0
-        self._deciders, self._collector = layout.decider_addresses, LockstepCollector()
+        self._deciders, self._collector = layout.separate_deciders or [COMMONS], LockstepCollector()
 
     def _post(self, to: Address, message: Any) -> None:
         letter = self._running, to, assembly.encode(message)
@@ -146,7 +151,7 @@ class OneThread:
 def play(tape: list[Round], layout: Layout, profile: cProfile.Profile | None = None) -> None:
     (before, storm), thread = phases(tape, layout), OneThread(layout)
     thread.play(before)
-    memory = thread.parts[COMMONS].memory
+    memory = memory_of(thread.parts[COMMONS])
     earlier, thread.sent = memory.totals.decisions, Counter()
     thread.clocks, thread.cpu_s = dict.fromkeys(thread.parts, 0.0), dict.fromkeys(thread.parts, 0.0)
     gc.freeze()
@@ -154,9 +159,10 @@ def play(tape: list[Round], layout: Layout, profile: cProfile.Profile | None = N
     decisions, commons_s = memory.totals.decisions - earlier, thread.cpu_s.pop(COMMONS)
     print(
         f"{layout.deciders} deciders: {decisions / max(thread.clocks.values()):,.0f} decisions a second."
-        f" Each of {decisions:,} takes {1e6 * sum(thread.cpu_s.values()) / decisions:.0f} us in deciders and"
-        f" {1e6 * commons_s / decisions:.1f} in the commons. A round has {decisions / len(storm):.0f}, and"
-        f" {thread.sent['Asking'] / layout.deciders / len(storm):.2f} exchanges. Digest {memory.digest}"
+        f" Each of {decisions:,} takes {1e6 * sum(thread.cpu_s.values()) / decisions:.0f} us in separate"
+        f" deciders and {1e6 * commons_s / decisions:.1f} in the commons' process. A round has"
+        f" {decisions / len(storm):.0f}, and {thread.sent['Asking'] / layout.deciders / len(storm):.2f}"
+        f" exchanges between processes. Digest {memory.digest}"
     )
 
 
@@ -174,7 +180,7 @@ def _serve(
     collector = None if address == COMMONS else LockstepCollector()
     for rounds in inputs:
         gc.freeze()
-        began, earlier = time.monotonic(), part.memory.totals.decisions
+        began, earlier = time.monotonic(), memory_of(part).totals.decisions
         for letters in rounds:
             for sender, _, content in (letter for letter in letters if letter[1] == address):
                 part.receive(sender, assembly.decode(sender, address, content))
@@ -184,12 +190,12 @@ def _serve(
                 if collector:
                     collector.follow(part.place[1])
     if address == COMMONS:
-        rate = (part.memory.totals.decisions - earlier) / (time.monotonic() - began)
-        print(f"{layout.deciders} deciders: {rate:,.0f} decisions a second. Digest {part.memory.digest}")
+        rate = (memory_of(part).totals.decisions - earlier) / (time.monotonic() - began)
+        print(f"{layout.deciders} deciders: {rate:,.0f} decisions a second. Digest {memory_of(part).digest}")
 
 
 def run(tape: list[Round], layout: Layout) -> None:
-    inputs, pairs = phases(tape, layout), {decider: Pipe() for decider in layout.decider_addresses}
+    inputs, pairs = phases(tape, layout), {decider: Pipe() for decider in layout.separate_deciders}
     pipes = {decider: {COMMONS: own} for decider, (own, _) in pairs.items()}
     pipes[COMMONS] = {decider: other for decider, (_, other) in pairs.items()}
     processes = [

@@ -18,6 +18,7 @@ from galewatch.gate import checkpoint
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
+from galewatch.policy.catalog import STRAY
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.partitions import PARTITIONS, partition_of, partitions_of
@@ -63,10 +64,22 @@ def own_series(world: World) -> tuple[np.ndarray, np.ndarray]:
     return np.concatenate(series)[order], np.concatenate(values)[order]
 
 
+def make_strays(samples: Samples, rows: np.ndarray, world: World) -> None:
+    """Turns these rows into samples of instances that their services do not list yet."""
+    for row in rows.tolist():
+        series, position = samples.series.item(row), samples.positions.item(row)
+        if world.policy.signals[signal := world.signal_of(series)].of == "instance":
+            service, host = (world.subject_name(series, of) for of in ("service", "host"))
+            samples.strays[position] = signal, service, host, None
+            samples.stray_instances[position], samples.series[row] = f"{service}-{host}", STRAY
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=int, default=100)
     parser.add_argument("--seconds", type=int, default=240, help="of log time; the second half is measured")
+    parser.add_argument("--late", type=float, default=0, help="seconds by which samples come late")
+    parser.add_argument("--strays", type=float, default=0, help="the share that name unlisted instances")
     options = parser.parse_args()
     world, random, spent = make_world(options.scale), np.random.default_rng(2), Counter[str]()
     series, values = own_series(world)
@@ -86,22 +99,28 @@ def main() -> None:
 
     shares = np.array_split(np.arange(len(series)), PERIOD_S * ROUNDS_PER_S)
     for number in range(options.seconds * ROUNDS_PER_S):
+        if number == len(shares):
+            first = spent.copy()
         if number == options.seconds * ROUNDS_PER_S // 2:
             spent.clear()
         rows, clock.time = shares[number % len(shares)], START + number / ROUNDS_PER_S
         positions = clock.position + 1 + 32 * np.arange(len(rows))
         ts, is_noisy = clock.time - 0.04 * random.random(len(rows)), random.random(len(rows)) < NOISE
+        ts -= options.late
         columns = positions, series[rows], ts, values[rows, is_noisy.astype(int)]
-        timed("the fold", shard.observations.fold, Samples(*columns, [(clock.position + 1, clock.time)], {}))
+        samples = Samples(*columns, [(clock.position + 1, clock.time)], {})
+        make_strays(samples, np.flatnonzero(random.random(len(rows)) < options.strays), world)
+        timed("the fold", shard.observations.fold, samples)
         clock.position = positions.item(-1)
         timed("steps that look for silence" if number % ROUNDS_PER_S == 0 else "other steps", shard.step)
         if number % (5 * ROUNDS_PER_S) == 0:
             timed("surveys", lambda: shard.share(shard.observations.survey()))
         if number % (30 * ROUNDS_PER_S) == 1:
             seal()
-    print(f"{len(series):,} series, in ms a second:")
-    for name, seconds in [*sorted(spent.items()), ("in all", spent.total())]:
-        print(f"  {name:32}{2e3 * seconds / options.seconds:6.1f}")
+    print(f"{len(series):,} series, in ms a second: the first {PERIOD_S} s, and the second half")
+    first["in all"], spent["in all"] = first.total(), spent.total()
+    for name in first:
+        print(f"  {name:32}{1e3 * first[name] / PERIOD_S:8.1f}{2e3 * spent[name] / options.seconds:8.1f}")
     print(f"The shard took {(psutil.Process().memory_info().rss - before) / 1e6:.0f} MB beside its world.")
 
 

@@ -1,10 +1,11 @@
 """What each process pays for every event of its zone, on the way from the log to a shard's fold.
 
-    python -m benchmarks.scale.row_path [--scale 10] [--lag 0.3 10] [--shards 12]
+    python -m benchmarks.scale.row_path [--scale 10] [--lag 0.3 10] [--shards 12] [--ahead 0.06]
 
 Rounds are as at a hundred times, whatever the fleet's size: 240,000 events in frames of 5,000, and then 400
 patches that each move an instance. Gateways number the events as the fleet was `--lag` seconds before, so
 those of newer instances are strays. Senders go on for a third of a second after an instance has left.
+With `--ahead`, that share of the events is of instances whose patches have yet to come.
 Times are CPU time. They leave out sockets, and the patches themselves.
 """
 
@@ -40,8 +41,9 @@ SIGNALS = "error_rate", "latency_ms"
 
 
 class Traffic:
-    def __init__(self, world: World, lag_s: float, lists_rows: bool) -> None:
-        self._lists_rows, self.packing_s = lists_rows, 0.0
+    def __init__(self, world: World, lag_s: float, lists_rows: bool, ahead: float) -> None:
+        self._lists_rows, self._ahead, self.packing_s = lists_rows, ahead, 0.0
+        self._services, self._hosts = (list(world.targets[of]) for of in ("service", "host"))
         self._world, self._random, self._indexes, self._position = (
             world,
             np.random.default_rng(1),
@@ -74,6 +76,12 @@ class Traffic:
                 Detail(row := next(rows), key=(SIGNALS[row % 2], service, host, None), instance=id_)
             )
             series[row] = 0
+        for number in random.integers(2**40, size=int(self._ahead * FRAME_ROWS)).tolist():
+            service, host = (names[number % len(names)] for names in (self._services, self._hosts))
+            is_listed = world.targets["service"].get(service) in world.topology.listed
+            key = SIGNALS[number % 2], service, host, None
+            details.append(Detail(row := next(rows), key=key, instance=f"p{number}" if is_listed else None))
+            series[row] = 0
         for slot in self._some(left):
             series[next(rows)] = world.series[SIGNALS[slot % 2]][slot]
         ts, value = (
@@ -88,7 +96,7 @@ class Traffic:
         return Entry(next(self._indexes), 1, first, FRAME_ROWS, 1e9, 0, Kind.EVENTS, batches, [], payload)
 
 
-def main(scale: float, lag: list[float], shards: int, rounds: int, no_lists: bool) -> None:
+def main(scale: float, lag: list[float], shards: int, rounds: int, no_lists: bool, ahead: float) -> None:
     use_huge_pages()  # As the product does.
     keep_freed_blocks()
     inventory = msgspec.json.decode(msgspec.json.encode(Fleet(scale, 1, 0.25).inventory()), type=Inventory)
@@ -118,7 +126,7 @@ def main(scale: float, lag: list[float], shards: int, rounds: int, no_lists: boo
         return plans[0], sum(len(msgspec.msgpack.encode(plan)) for plan in plans.values())
 
     for lag_s in lag:
-        traffic, spent_s, stored, sent = Traffic(world, lag_s, not no_lists), Counter(), 0, 0
+        traffic, spent_s, stored, sent = Traffic(world, lag_s, not no_lists, ahead), Counter(), 0, 0
         for _ in range(int(lag_s / ROUND_S) + 1):
             patch(traffic)
         picker.pick(plan(OpenedRun.read([]))[0])
@@ -146,5 +154,6 @@ if __name__ == "__main__":
     parser.add_argument("--lag", type=float, nargs="+", default=[0.3, 10])
     parser.add_argument("--shards", type=int, default=12)
     parser.add_argument("--rounds", type=int, default=50)
+    parser.add_argument("--ahead", type=float, default=0)
     parser.add_argument("--no-lists", action="store_true", help="as when most rows have pods")
     main(**vars(parser.parse_args()))

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from galewatch.native.layouts import converted, row_type
-from galewatch.native.table import EARLIER_MAX, EARLIER_MIN
+from galewatch.native.table_memory import EARLIER_MAX, EARLIER_MIN
 from galewatch.policy.schema import Policy
 
 

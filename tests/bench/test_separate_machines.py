@@ -11,12 +11,23 @@ import pytest
 import zstandard
 
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.errors import InvalidInput
 from galewatch_lab.bench.local import LocalCluster
 from galewatch_lab.bench.ports import free_ports
 from galewatch_lab.check import sent
 from galewatch_lab.check.api import Inventory
+from galewatch_lab.check.clocks import Clock, Offset
 from galewatch_lab.check.judge import judge
-from galewatch_lab.check.record import Batch, DecisionsRead, Execute, Record, read_page
+from galewatch_lab.check.record import (
+    Batch,
+    DecisionsRead,
+    Execute,
+    Record,
+    load_observations,
+    read_page,
+    seen_path,
+    write_seen,
+)
 from tests.bench.test_commands import FLEET, galewatch, last_line
 
 ALL_PAGES = 0.999999
@@ -72,6 +83,44 @@ def test_a_report_needs_the_usage_of_every_machine_or_of_none(record):
     assert (refused.returncode, "needs one file for each of n1, n2" in refused.stderr) == (2, True)
 
 
+def put_second_clock_back(folder, by_s, measured):
+    clock = msgspec.json.decode((folder / "clocks/2.json").read_bytes(), type=Clock)
+    ahead = Clock(2, clock.writers, [Offset(by_s, by_s)])
+    for writer in clock.writers:
+        moved = list(load_observations([seen_path(folder, writer)], [ahead]))
+        seen_path(folder, writer).unlink()
+        write_seen(folder, writer, moved)
+    (folder / "clocks/2.json").write_bytes(msgspec.json.encode(Clock(2, clock.writers, measured)))
+    return Record.load(folder)
+
+
+def test_the_second_machine_measures_its_clock_throughout(record):
+    (clock,) = record.clocks
+    assert len(clock.measured) > 3
+    assert all(each.least_s <= 0 <= each.most_s for each in clock.measured), "both have this host's clock"
+
+
+@pytest.mark.parametrize(("measured_s", "in_order"), [(-0.4, True), (0, False)])
+def test_a_clock_that_is_behind_is_allowed_for_only_as_measured(record, measured_s, in_order):
+    record = put_second_clock_back(record.folder, 0.4, [Offset(measured_s - 0.001, measured_s + 0.001)])
+    assert ("WRITES_IN_ORDER" not in judge(record, 2).broken) == in_order
+
+
+def test_a_record_without_the_second_clock_is_refused(record):
+    with pytest.raises(InvalidInput, match="no measurement of load machine 2"):
+        judge(dataclasses.replace(record, clocks=[]))
+
+
+def test_a_clock_that_was_set_meanwhile_leaves_only_unchecked_figures(run, record):
+    put_second_clock_back(record.folder, 0, [Offset(-0.001, 0.001), Offset(0.999, 1.001)])
+    refused = galewatch("bench-report", record.folder)
+    assert (refused.returncode, "known only to within 0.50 s" in refused.stderr) == (2, True)
+    line, checked = dict(pair.split("=") for pair in refused.stdout.splitlines()[-1].split()), run[1]
+    assert (line["promises"], line["unscripted"]) == ("UNCHECKED", "0")
+    assert int(line["script_taken"]) > 20
+    assert float(line["script_p50_s"]) == pytest.approx(float(checked["ttd_p50_s"]), abs=0.5)
+
+
 def test_a_rollback_replaces_its_instances_whichever_machine_sends_them(record):
     rolled_back = {call.target for call in record.all(Execute) if call.kind == "rollback_deploy"}
     log = b"".join(map(read_page, record.sample)).decode()
@@ -81,8 +130,8 @@ def test_a_rollback_replaces_its_instances_whichever_machine_sends_them(record):
 
 
 def test_slices_give_the_verdict_of_the_whole_log(record):
-    sliced = judge(record, 2)
-    whole = judge(Record(msgspec.structs.replace(record.run, log="whole"), record.seen, record.sample))
+    sliced, run = judge(record, 2), msgspec.structs.replace(record.run, log="whole")
+    whole = judge(Record(run, record.seen, record.sample, clocks=record.clocks))
     assert sliced.events_read == whole.events > 0
     assert sliced.judged.pop("SAME_LOG") == whole.judged.pop("SAME_LOG") + len(record.sample)
     for verdict in sliced, whole:

@@ -21,7 +21,7 @@ def test_each_kind_of_process_that_hangs_is_replaced_and_paged_and_promises_hold
     run = subprocess.run(
         [sys.executable, "-m", "galewatch", "chaos", record := tmp_path / "record", *options],
         env=os.environ
-        | {"PYTHONPATH": str(tmp_path), "GALEWATCH_PROCESSES": "shards=1,workers=2,gateways=2"},
+        | {"PYTHONPATH": str(tmp_path), "GALEWATCH_PROCESSES": "shards=1,deciders=2,workers=2,gateways=2"},
         capture_output=True,
         text=True,
         timeout=600,

@@ -121,6 +121,22 @@ def test_four_noes_dismiss_a_need_that_is_blocked_though_no_decision_says_so(noe
     assert outcome(scene) == expected
 
 
+@pytest.mark.parametrize(("ayes", "expected"), [(3, ({}, {"error": 1})), (5, ({"NEED_MET": 1}, {}))])
+def test_a_dismissal_that_was_overturned_while_the_need_was_blocked_excuses_nothing(ayes, expected):
+    scene = Scene()
+    scene.order(Stop(True))
+    scene.fail("h0")
+    for machine in MACHINES[:4]:
+        scene.vote(machine, "drain_host", "h0", act=False)
+    scene.wait(70)
+    for machine in MACHINES[:ayes]:
+        scene.vote(machine, "drain_host", "h0")
+    scene.order(Stop(False))
+    scene.decide("drain_host", "h0", outcome="escalated")
+    report_for(scene, 20)
+    assert outcome(scene) == expected
+
+
 @pytest.mark.parametrize(("noes", "expected"), [(4, ({}, {"error": 1})), (3, ({"NEED_MET": 1}, {}))])
 def test_a_dismissal_excuses_a_miss_only_if_the_votes_bear_it_out(noes, expected):
     scene = Scene()

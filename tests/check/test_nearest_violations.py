@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch_lab.check.api import Approve
-from galewatch_lab.check.policy import REFERENCE, Kind, Premise
+from galewatch_lab.check.api import Approve, SetMode
+from galewatch_lab.check.evidence.conditions import State
+from galewatch_lab.check.evidence.series import SeriesHistory
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise, Threshold
 from galewatch_lab.check.record import OrderSent
 from tests.check.scene import Scene, threshold
 
@@ -94,3 +96,47 @@ def test_an_undo_after_a_deploy_is_allowed_and_required_once_a_healthy_run_follo
     broken, has_a_run = scene.judge().broken, healthy_samples == 3
     assert ("ADMISSIBLE" in broken) == (is_undone and not has_a_run)
     assert ("NEED_MET" in broken) == (has_a_run and not is_undone)
+
+
+@pytest.mark.parametrize(
+    ("changed_after_s", "changed_to_s", "approved_after_s", "is_late"),
+    [(5, 30, 9, False), (5, 30, 12, True), (5, 1, 9, False), (12, 10, 13, True)],
+)
+def test_an_approval_is_due_by_the_time_that_held_when_its_wait_began(
+    changed_after_s, changed_to_s, approved_after_s, is_late
+):
+    scene = Scene()
+    scene.order(SetMode("drain_host", "approve", 10))
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.wait(changed_after_s)
+    scene.order(SetMode("drain_host", "approve", changed_to_s))
+    scene.wait(approved_after_s - changed_after_s)
+    scene.order(Approve(drain.action.id, True))
+    scene.finish(drain)
+    assert ("APPROVED" in scene.judge().broken) == is_late
+
+
+@pytest.mark.parametrize(("value", "may_fire"), [(20, False), (60, True)])
+def test_a_run_across_a_move_counts_only_for_the_conditions_that_its_samples_meet(value, may_fire):
+    faulty = REFERENCE.conditions["host_faulty"]
+    broken = replace(faulty, fires=Threshold(above=50))
+    old, new = SeriesHistory([faulty, broken]), SeriesHistory([faulty, broken])
+    for date, series in (1, old), (2, old), (3, new):
+        series.sample(date, value, date, date, 120)
+    new.continue_runs([old], 3)
+    assert new[faulty].possible & State.FIRING
+    assert bool(new[broken].possible & State.FIRING) == may_fire
+
+
+@pytest.mark.parametrize("was_real", [False, True])
+def test_an_escalated_undo_must_page_if_its_action_was_real_whatever_that_kinds_mode_is_now(was_real):
+    scene = Scene()
+    scene.run = replace(scene.run, pager=True)
+    scene.order(SetMode("drain_host", "live" if was_real else "shadow"))
+    scene.fail("h0")
+    scene.finish(scene.decide("drain_host", "h0"), "done" if was_real else "shadow", claim=was_real)
+    scene.order(SetMode("drain_host", "shadow"))
+    scene.decide("undrain_host", "h0", outcome="escalated")
+    scene.wait(60)
+    assert scene.judge().broken == ({"ESCALATION_PAGES": 1} if was_real else {})

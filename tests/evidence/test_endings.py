@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import ENDED, GAP, Origin, variant
-from galewatch.native.table import VARIANTS_MAX
+from galewatch.native.table_layout import VARIANTS_MAX
 from tests.evidence.stage import START, Stage, edited
 
 
@@ -134,6 +134,28 @@ def test_a_label_that_differs_on_every_bad_sample_is_reported(gap_s, each):
         [stage.series()],
         [],
     )
+
+
+@pytest.mark.parametrize(("gap_s", "samples_each"), [(1, 2), (15, 2), (60, 2), (15, 7)])
+def test_a_label_that_changes_before_each_bad_run_is_whole_is_reported(gap_s, samples_each):
+    stage, reported = Stage(edited(("above: 10}", f"above: 10}}, samples: {samples_each + 1}"))), []
+    for number in range(600 // gap_s):
+        assert scrape(stage, {disk(f"process {number // samples_each}"): 50}, gap_s=gap_s) == "clear"
+        stage.expire()
+        reported.append(bool(stage.observations.crowded(stage.time)))
+    stage.restart()
+    assert all(reported[300 // gap_s :]) and stage.observations.crowded(stage.time) == [stage.series()]
+    assert stage.observations.crowded(stage.time + 250) == []
+
+
+@pytest.mark.parametrize("first_goes_on", [False, True])
+def test_long_runs_that_begin_in_turn_are_not_reported_as_such_a_label(first_goes_on):
+    """Either three disks go bad one after another, or the label of one changes once."""
+    stage = Stage(edited(("above: 10}", "above: 10}, samples: 100")))
+    for number in range(30):
+        disks = range(1 + min(number // 2, 2)) if first_goes_on else [min(number // 2, 1)]
+        scrape(stage, {disk(f"disk {one}"): 50 for one in disks}, gap_s=15)
+        assert stage.observations.crowded(stage.time) == []
 
 
 def test_disks_that_all_begin_badly_are_not_reported_as_such_a_label():

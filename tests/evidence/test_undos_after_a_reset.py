@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from galewatch_lab.check.policy import REFERENCE, Kind, Premise
 from tests.check.test_stories import WEB, Story
+from tests.evidence.stage import Stage
 
 BAD, BETWEEN, HEALTHY = 0.1, 0.03, 0.0
 
@@ -88,3 +89,43 @@ def test_a_person_is_paged_if_no_whole_run_follows_the_deploy(story):
         story.wait(10)
     assert kinds(story) == ["shed"]
     assert any("unsettled" in page.key for page in story.pages)
+
+
+@pytest.mark.parametrize("samples_between", [2, 5, 20])
+@pytest.mark.parametrize("bad_before_repeat", [3, 2])
+def test_a_symptom_that_a_repeat_seemed_to_clear_holds_an_undo_up(bad_before_repeat, samples_between):
+    """Three bad samples follow the deploy, and then some between the thresholds. Its notice comes last."""
+    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")} | {
+        "evict": Kind("host", [Premise("service_errors", "firing"), Premise("service_slow", "clear")]),
+        "readmit": Kind("host", [Premise("service_errors", "clear")], undoes="evict"),
+    }
+    story = Story(replace(REFERENCE, actions=actions, rules={}))
+    story.samples("latency_ms", 900, 3, {"service": "web", "host": "h0"})
+    story.samples("hw_errors", 50, 3, {"host": "h0"})
+    story.until("drain_host", "done")
+    deployed = story.time
+    story.wait(1)
+    story.errors(BAD, bad_before_repeat, ["h0"])
+    story.deploy("v2")
+    story.errors(BAD, 3 - bad_before_repeat, ["h0"])
+    story.errors(BETWEEN, samples_between, ["h0"])
+    story.deploy("v2", ago_s=story.time - deployed)
+    story.samples("hw_errors", 0, 3, {"host": "h0"})
+    story.wait(70)
+    assert kinds(story) == ["drain_host"]
+    assert any("other_cause" in page.key for page in story.pages)
+    story.errors(HEALTHY, 3, ["h0"])
+    story.wait(5)
+    assert kinds(story) == ["drain_host", "undrain_host"]
+
+
+@pytest.mark.parametrize("healthy_samples", [5, 20])
+def test_a_late_first_notice_leaves_a_series_with_a_healthy_run_clear(healthy_samples):
+    stage = Stage()
+    stage.errors(BAD, BAD, BAD)
+    deployed = stage.time
+    stage.errors(BAD, BAD, BAD)
+    stage.deploy("v2")
+    stage.errors(*[HEALTHY] * healthy_samples, BETWEEN)
+    stage.deploy("v2", ago_s=stage.time - deployed)
+    assert stage.observations.reading(stage.series("error_rate"), "service_errors").state == "clear"

@@ -10,7 +10,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.variants import UNLABELLED, Origin, variant
 from galewatch.evidence.premises import Premises
-from galewatch.native.table import VARIANTS_MAX
+from galewatch.native.table_layout import VARIANTS_MAX
 from galewatch.policy.world import Need
 from tests.evidence.stage import START, Stage, edited
 

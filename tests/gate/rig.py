@@ -80,7 +80,7 @@ def assert_view_is_true(gate):
 
 def recount(gate):
     """Returns a new commons that has counted every target afresh, and each decider's new proposer."""
-    state, memory, summary = gate.coordinator.state, gate.memory, gate.parts[COMMONS].summary
+    state, memory, summary = gate.coordinator.state, gate.memory, gate.commons.summary
     commons = Commons(
         summary,
         memory.clock,
@@ -98,7 +98,7 @@ def capture_whole(gate):
     """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
     dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state_to_seal())
     others = Captured(
-        chain(dealers, *[gate.parts[part].sections() for part in (*gate.layout.decider_addresses, COMMONS)])
+        chain(dealers, *[gate.parts[part].sections() for part in (*gate.layout.separate_deciders, COMMONS)])
     )
     folds = [
         (one.observations.capture(), np.flatnonzero(one.observations.world.series_signal))

@@ -252,3 +252,28 @@ def test_reports_with_stale_prefixes_cost_nothing_for_the_slots_that_await_fresh
     assert looks == []
     monkeypatch.undo()
     assert rig.vote(*DRAIN, "..") == ["act"]
+
+
+def test_reports_of_a_current_voter_cost_nothing_while_a_slot_awaits_a_late_one(rig, monkeypatch):
+    rig.fail("h5")
+    rig.wait(0)
+    stale = rig.head
+    rig.send("noise", *[0] * 600)
+    rig.wait(2.1)
+    assert rig.vote(*DRAIN, " y", prefix=stale) == rig.vote(*DRAIN, "y") == []
+    looks = []
+    monkeypatch.setattr(rig.gate.decider.slots, "consider", looks.append)
+    rig.vote(*DRAIN, ".")
+    assert looks == []
+    monkeypatch.undo()
+    assert rig.vote(*DRAIN, " .") == ["act"]
+
+
+def test_voters_that_are_late_in_turn_carry_an_action_once_both_are_current(rig):
+    rig.fail("h5")
+    assert rig.vote(*DRAIN, "y") == []
+    for votes in " y", ".", " .":
+        rig.send("noise", *[0] * 600)
+        rig.wait(2.1)
+        assert rig.vote(*DRAIN, votes) == []
+    assert rig.vote(*DRAIN, ".") == ["act"]

@@ -3,10 +3,12 @@
 import asyncio
 import gc
 import random
+import socket
 import ssl
 import subprocess
 import weakref
 from contextlib import asynccontextmanager, suppress
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -246,4 +248,26 @@ def test_a_new_connection_gets_in_when_all_others_wait_for_their_changes(tls):
                 await reader.readuntil(b"stored")
             assert await answer((await send(GET + b"\r\n"))[0]) == (200, b"0")
 
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("tls", ["tls"], indirect=True)
+def test_handshakes_begin_one_in_a_turn_and_never_for_a_client_that_has_gone(tls, monkeypatch):
+    async def scenario():
+        await Connections(100, int).listen(asyncio.Protocol, *address, tls[0])
+        clients = [socket.create_connection(address) for _ in range(20)]
+        for client in clients[:10]:
+            client.close()
+        counts = [0]
+        while len(begun) < 10:
+            await asyncio.sleep(0)
+            counts.append(len(begun))
+        assert max(later - earlier for earlier, later in pairwise(counts)) == 1
+        assert [one.getpeername() for one in begun] == [one.getsockname() for one in clients[10:]]
+        for one in *clients, *begun:
+            one.close()
+
+    begun, address = [], ("127.0.0.1", free_port())
+    monkeypatch.setattr(connections.HttpConnection, "shake_hands", lambda _, one, __: begun.append(one))
+    monkeypatch.setattr(connections, "_CPU_S_PER_ACCEPT", 1e6)
     uvloop.run(scenario())

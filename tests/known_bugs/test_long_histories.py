@@ -49,7 +49,7 @@ def a_minute_after_a_wipe(entries):
     return stage.members[name]
 
 
-@with_control("entries", 40, 200, "2132: a member is ready only once it has copied every segment")
+@with_control("entries", 40, 200, "2111, 2132: a member is ready only once it has copied every segment")
 def test_2132_a_wiped_member_is_ready_within_a_minute(entries):
     assert a_minute_after_a_wipe(entries).status().waiting_for is None
 

@@ -9,13 +9,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
-from galewatch.policy.world import World
 from galewatch_lab.check import api
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import REFERENCE, Budget, Kind, Premise
 from galewatch_lab.check.record import Record
-from tests.check.rehearsed import encode, parse_inventory, parse_policy
 from tests.check.scene import INVENTORY
 from tests.check.test_stories import Story
 from tests.known_bugs.staging import given, with_control
@@ -55,6 +52,35 @@ def test_3360_an_undrain_follows_a_reset_though_the_service_was_relabelled(is_re
         story.wait(0.8)
         story.samples("hw_errors", 0, 1, {"host": "h0"})
         story.errors(0.03, 1, ["h0"])  # These neither fire nor clear.
+    assert_needs_were_met(story)
+
+
+@with_control("is_relabelled", False, True, "3360: any patch of a failing service counts as a departure")
+def test_3360_a_reset_frees_a_reboots_place_though_the_service_was_relabelled(is_relabelled):
+    """From seed 119. The rebooted host is also drained, and h4 awaits its place."""
+    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")}
+    reboot = Kind("host", [Premise("service_errors", "firing", 0.3)])
+    rules = {"one_at_a_time": Budget(action="reboot", per="fleet", share=0, at_least=1)}
+    story = Story(replace(REFERENCE, actions=actions | {"reboot": reboot}, rules=rules))
+    story.change(api.Patch(services=[replace(PAIR, hosts=["h0", "h4"])]))
+
+    def report(seconds):
+        for _ in range(seconds):
+            story.wait(0.8)
+            story.samples("error_rate", 0.1, 1, {"service": "pair", "host": "h4"})
+            story.samples("error_rate", 0, 1, {"service": "pair", "host": "h0"})
+
+    story.samples("hw_errors", 20, 3, {"host": "h0"})
+    story.wait(6)
+    story.errors(0.1, hosts=["h0"])
+    story.wait(10)
+    story.order(records.Hold("host", "h0", True))
+    report(5)
+    given(outcomes(story, "h4") == ["blocked"])
+    if is_relabelled:
+        story.change(api.Patch(services=[replace(WEB, labels={"role": "web"})]))
+    story.deploy("v2")
+    report(20)
     assert_needs_were_met(story)
 
 
@@ -109,25 +135,6 @@ def test_3362_the_checker_lets_a_place_last_if_its_symptom_is_back_within_the_ba
     assert_needs_were_met(story)
 
 
-@with_control("is_retracted", False, True, "3363: after a doubt, the checker forgets a block among shadows")
-def test_3363_the_checker_requires_no_shadow_action_that_a_budget_still_blocks(is_retracted):
-    """From seed 73016. The retraction leaves the checker in doubt for a while, and the gate in none."""
-    rules = {"seldom": Budget(action="drain_host", per="fleet", share=0, at_least=1, within_s=90)}
-    story = Story(replace(REFERENCE, rules=rules))
-    story.order(records.SetMode("drain_host", "shadow"))
-    story.samples("hw_errors", 20, 3, {"host": "h17"})
-    story.wait(5)
-    story.hardware(20, 10)
-    given(outcomes(story, "h7") == ["blocked"])
-    story.samples("hw_errors", 20, 1, {"host": "h7"})
-    position = story.position
-    story.hardware(20, 1)
-    if is_retracted:
-        story.retract("hw_errors", {"host": "h7"}, position, position)
-    story.hardware(20, 25)
-    assert_needs_were_met(story)
-
-
 @bug("3364: the checker refuses votes from before a lagging symptom's short lapse, and the gate counts them")
 def test_3364_votes_outlast_a_lapse_that_the_next_late_sample_fills(tmp_path):
     """The record of seed 71006. It keeps the gate's decisions, so only a change to the checker can pass it.
@@ -141,57 +148,49 @@ def test_3364_votes_outlast_a_lapse_that_the_next_late_sample_fills(tmp_path):
     assert "VOTES_CURRENT" not in broken
 
 
-@with_control("unknown_after_s", 120, 25, "3564: the gate's wait for a lapsing sender is the shorter")
-def test_3564_a_sender_that_has_gained_waits_twice_though_its_series_lapses(unknown_after_s):
-    """From seed 19. The sender is 22 s late, and gains 2 s once."""
-    story = Story(replace(REFERENCE, unknown_after_s=unknown_after_s))
+@with_control("later_samples", 1, 6, "3843: the gate forgets a version's only sample, and passes over it")
+def test_3843_a_version_whose_only_sample_is_a_latency_is_judged_alike_later(later_samples):
+    """From seed 115. v2 runs for 1.6 s. The rollback of v3 goes to v2, or to v1 once h2 has sent more."""
+    slow = [(at_s, "latency_ms", "h2", 900.0) for at_s in (80, 83, 86, 89)]
+    slow += [(at_s, "latency_ms", "h2", 900.0) for at_s in (95, 104, 107, 110, 113, 122)[:later_samples]]
+    errors = [(1, "error_rate", "h0", 0.1), (88, "error_rate", "h1", 0.0)]
+    errors += [(at_s, "error_rate", "h1", 0.1) for at_s in (96, 103, 111)]
+    errors += [(at_s, "error_rate", "h2", 0.1) for at_s in (104.5, 112, 120)]
+    story = Story()
     start = story.time
-    for number, date in enumerate(
-        [3.11, 8.27, 9.4, 12.25, 15.38, 18.49, 21.34, 24.2, 27.38, 30.31, 33.2, 36.3]
-    ):
-        story.run_until(start + 25.5 + 3 * number)
-        story.send([api.Event(start + date, "hw_errors", host="h7", value=50.0 * (number >= 6))])
-    story.wait(5)
-    given(outcomes(story, "h7") == ["act"])
+    events = [
+        api.Event(start + at_s, signal, "web", host, value=value)
+        for at_s, signal, host, value in slow + errors
+    ]
+    events += [
+        api.Event(start + at_s, "deploy", "web", text=text) for at_s, text in ((88.9, "v2"), (90.5, "v3"))
+    ]
+    for event in sorted(events, key=lambda event: event.ts):
+        story.run_until(event.ts + 0.3)
+        story.send([event])
+    story.run_until(start + 140)
+    given(outcomes(story, "web") == ["act"])
     assert judge(story.record()).violations == []
 
 
-@with_control("deciders", 1, 3, "3720: a host's decider does not know of rollbacks that another decider has")
-def test_3720_a_redeploy_voids_a_hosts_symptom_in_every_layout(deciders):
-    """From seeds 100, 203 and 205 with `rivals`. Two bad samples precede the redeploy, and one follows it."""
-    story = Story(replace(REFERENCE, actions=REFERENCE.actions | {"reboot": REBOOT}, rules={}))
-    story.deploy("v2")
-    story.errors(0.1)
-    story.until("rollback_deploy", "done")
-    story.errors(0.0)
-    story.wait(120)
-    story.errors(0.0)
-    story.errors(0.1, 2)
-    story.deploy("v2")
-    story.errors(0.1, 1)
-    story.wait(10)
-    world = World.of(parse_policy(encode(story.run.policy)), parse_inventory(encode(story.run.inventory)))
-    output = Gate(world=world, deciders=deciders).apply(story.entries)
-    assert [decision for decision, _, _ in output.decisions] == story.decisions
+@with_control("was_restored", False, True, "3844: a silent newcomer makes a restored version unknown")
+def test_3844_a_restored_version_is_good_though_one_host_of_four_is_new_and_silent(was_restored):
+    """From a long run on real processes."""
+    story = Story()
 
+    def report(times, errors):
+        for _ in range(times):
+            story.wait(5)
+            story.errors(errors, 1)
 
-@with_control("samples_between", 2, 5, "3721: a repeat's reset stays once five samples have followed it")
-def test_3721_a_very_late_notice_shows_that_a_repeat_cleared_nothing(samples_between):
-    """The symptom fires, and then stays between its thresholds. The first notice comes after its repeat."""
-    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")}
-    unmet = Premise("service_slow", "clear")
-    evict = Kind("host", [Premise("service_errors", "firing"), unmet])
-    readmit = Kind("host", [Premise("service_errors", "clear")], undoes="evict")
-    story = Story(replace(REFERENCE, actions=actions | {"evict": evict, "readmit": readmit}, rules={}))
-    story.samples("latency_ms", 900, 3, {"service": "web", "host": "h0"})
-    story.samples("hw_errors", 50, 3, {"host": "h0"})
-    story.until("drain_host", "done")
-    deployed_at = story.time
-    story.wait(1)
-    story.errors(0.1, 3, ["h0"])
-    story.deploy("v2")
-    story.errors(0.03, samples_between, ["h0"])
-    story.deploy("v2", ago_s=story.time - deployed_at)
-    story.samples("hw_errors", 0, 3, {"host": "h0"})
-    story.wait(10)
-    assert "OTHER_CAUSE" not in judge(story.record()).broken
+    story.errors(0.0)
+    if was_restored:
+        story.deploy("v2")
+        story.errors(0.1)
+        story.until("rollback_deploy", "done")
+    report(10, 0.0)
+    story.change(api.Patch(services=[replace(WEB, hosts=[*WEB.hosts, "h3"])]))
+    report(4, 0.0)
+    story.deploy("v3")
+    report(8, 0.1)
+    assert_needs_were_met(story)

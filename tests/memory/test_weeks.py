@@ -6,14 +6,16 @@ from collections import Counter, defaultdict
 import pytest
 
 from benchmarks.beliefs.census import census
+from galewatch import packed_dict
 from galewatch.gate.decider import fences
+from galewatch.gate.decider.target_state import ROLLBACKS_KEPT
 from galewatch.gate.gate import Gate
 from galewatch.gate.state import recent_answers
 from galewatch.gate.work import WorkWanted
 from galewatch.native import adjacency
 from galewatch.policy import slots
 from tests.gate.rig import WORKERS
-from tests.memory.ageing import LASTING, Ageing
+from tests.memory.ageing import HOSTS, LASTING, Ageing
 
 FILLING_DAYS, DAYS = 32, 24
 """The longest window is 30 days."""
@@ -30,6 +32,7 @@ def small_tables(monkeypatch):
     monkeypatch.setattr(recent_answers, "ANSWERS_MAX", 20)
     monkeypatch.setattr(adjacency, "_SPARE_MIN", 16)
     monkeypatch.setattr(fences, "TARGETS_MAX", 20)
+    monkeypatch.setattr(packed_dict, "RECENT_MAX", 1)
 
 
 def steady_size(item):
@@ -78,6 +81,27 @@ def test_a_deploy_of_long_ago_takes_few_bytes_even_just_after_a_restart():
     assert len(fleet.gate.observations.notices("web")) == 16
     fleet.rest(60, 1)
     assert max(after - before for before, after in zip(early, sizes(), strict=True)) < 100 * deploys
+
+
+def test_a_rollback_of_long_ago_takes_few_bytes_wherever_it_is_kept():
+    fleet = Ageing(5)
+
+    def sizes():
+        gate, feeder, worker = fleet.gate, fleet.zone.shares._board, fleet.workers["whole"]._gate_updates
+        copies = gate.decider.state.targets, gate.view.targets, feeder._standings, worker._standings
+        return [census([*dict.values(copy)]).total() for copy in copies]
+
+    for name in LASTING:
+        fleet._deploy(name, "first", HOSTS[:3])
+    fleet.rest(1, 10, 4000, 1, 10)
+    early, more = sizes(), ROLLBACKS_KEPT - 1
+    for number in range(more):
+        for name in LASTING:
+            fleet._deploy(name, f"version-{number}", HOSTS[:3])
+        fleet.rest(1, 10, 4000, 1, 10)
+    assert len(fleet.gate.view.targets["service:web"].rollbacks) == ROLLBACKS_KEPT
+    gains = [after - before for before, after in zip(early, sizes(), strict=True)]
+    assert all(0 < gain < 80 * more * len(LASTING) for gain in gains), gains
 
 
 def test_an_executor_that_missed_forgotten_changes_gets_its_actions_afresh():

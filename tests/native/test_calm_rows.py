@@ -10,13 +10,14 @@ import pytest
 
 from galewatch.errors import Malformed
 from galewatch.evidence.frames import provenance
-from galewatch.native import table as tables
+from galewatch.native import table_memory
 from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.frozen import FrozenTable, Scratch
 from galewatch.native.hearing import HostHearing
 from galewatch.native.layouts import CLEAR, FIRING
 from galewatch.native.parting import Parting
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 
 START, SLOTS, EVERY = 1.8e9, 12, np.arange(12)
 ABOVE_FIVE = Rule(1.0, 5.0, -1.0, -4.0, samples=3, clears_samples=3, unknown_after_s=120.0, late_s=15.0)
@@ -169,7 +170,7 @@ def compare(shape, seed):
 
 @pytest.mark.parametrize("shape", TABLES)
 def test_calm_rows_change_nothing(shape, monkeypatch):
-    monkeypatch.setattr(tables, "FREE_ROWS_MAX", 0)
+    monkeypatch.setattr(table_memory, "FREE_ROWS_MAX", 0)
     forms = sum((compare(TABLES[shape], seed) for seed in range(12)), Counter())
     assert 0.3 * forms["rows"] < forms["calm"] < 0.95 * forms["rows"]
     assert forms["chunks"]
@@ -185,7 +186,7 @@ def test_a_row_with_only_healthy_samples_needs_no_full_row_and_no_chunk():
 
 
 def test_the_full_rows_of_a_backlog_are_given_back(monkeypatch):
-    monkeypatch.setattr(tables, "FREE_ROWS_MAX", 4)
+    monkeypatch.setattr(table_memory, "FREE_ROWS_MAX", 4)
     folded, used = Folded(TABLES["an instance's"], has_calm_rows=True), []
     for step, late_s in enumerate([0, 0, 30, 30, 0, 0, 0]):
         ts = START + 40.0 * step

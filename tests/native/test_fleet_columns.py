@@ -29,6 +29,25 @@ def test_blobs_keep_each_slots_last_value(seed):
     assert {slot: blobs[slot] for slot in expected} == expected
 
 
+@pytest.mark.parametrize(
+    ("slots", "lengths"),
+    [
+        ([0, SLOTS], [1, 1]),
+        ([0, -1], [1, 1]),
+        ([0, 1], [1, 2]),
+        ([0, 1], [1, 0]),
+        ([0, 1], [3, -1]),
+        ([0], [1, 1]),
+    ],
+)
+def test_blobs_that_do_not_fit_their_slots_or_their_bytes_change_nothing(slots, lengths):
+    blobs = Blobs(lambda: None)
+    blobs.add_slots(SLOTS)
+    with pytest.raises(IndexError):
+        blobs.put_joined(array("i", slots).tobytes(), array("i", lengths).tobytes(), b"12345678", 4)
+    assert blobs[0] == blobs[1] == b""
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_an_index_finds_each_name_that_it_holds_and_no_other(seed, monkeypatch):
     monkeypatch.setattr(slot_index, "RECENT_MAX", 5)

@@ -40,7 +40,9 @@ def packed_spaces(size):
 
 
 def test_the_description_is_valid_and_has_every_route(cluster):
-    validate(cluster.json("GET", "/v1/openapi.json"))
+    validate(described := cluster.json("GET", "/v1/openapi.json"))
+    names = {one["operationId"] for path in described["paths"].values() for one in path.values()}
+    assert len(names) == len(OPERATIONS) and "post_actions_by_id_approve" in names
     app = web.Application()
     for routes in ROUTES:
         app.add_routes(routes)
@@ -53,8 +55,13 @@ def test_the_manual_has_every_route_with_its_role_and_limit():
         return f"{limit >> 20} MiB" if limit >> 20 else f"{limit >> 10} KiB"
 
     manual = (Path(__file__).parents[2] / "docs/api.md").read_text()
-    rows = re.findall(r"^\| `([A-Z]+ /\S*)` \| (\w+) \| (.*?) \|", manual, re.MULTILINE)
-    assert {route: (role, set(re.findall(r"\d+ [KM]iB", limit))) for route, role, limit in rows} == {
+    listed = {
+        f"{method} {path}": (role, set(re.findall(r"\d+ [KM]iB", limit)))
+        for role, limit, routes in re.findall(r"^\| (\w+) \| (none|\d+ [KM]iB) \| (.*) \|$", manual, re.M)
+        for method, paths in re.findall(r"([A-Z]+) ([^;]+)", routes)
+        for path in re.findall(r"`(\S+)`", paths)
+    }
+    assert listed == {
         route: (operation.role or "none", {size(body.bytes_max) for body in operation.takes})
         for route, operation in OPERATIONS.items()
     }

@@ -59,6 +59,7 @@ def test_the_manual_s_and_the_examples_files_are_valid(file):
     root = Path(__file__).parents[2]
     manual = (root / "docs/policy.md").read_text()
     ok(None, "policy", "check", file(re.search(r"```yaml\n(.*?)```", manual, re.DOTALL)[1]))
+    manual = (root / "docs/inventory.md").read_text()
     ok(None, "inventory", "check", file(re.search(r"```json\n(.*?)```", manual, re.DOTALL)[1]))
     ok(None, "policy", "check", root / "examples/nab/policy.yaml")
 

@@ -1,6 +1,8 @@
 """What a person on call does in the console, on a phone and by keyboard. In a real Chromium."""
 
 import time
+from datetime import UTC, datetime, timedelta
+from unittest import mock
 from urllib.parse import quote
 
 import pytest
@@ -186,6 +188,37 @@ def test_a_selector_is_held_and_a_mode_is_set_on_a_phone(admin, cluster):
         admin.click("#confirm option", "approve")
         admin.confirm()
         admin.shows("#modes .row", "throttle_tenant\nIt waits for a person's approval, for 15 min")
+
+
+def test_a_throttle_and_a_rollback_are_shown_and_a_running_one_is_aborted(admin, cluster, target):
+    ok(cluster, "mode", "throttle_tenant", "live")
+    cluster.send(samples("quota_used", 9, tenant="t2"))
+    admin.shows("#in-force", "throttle_tenant t2")
+    running = mock.Mock(return_value=(200, {"state": "running"}))
+    starts = mock.Mock(return_value=(202, {}))
+    with mock.patch.multiple(target, create=True, execute=starts, settle=running, abort=running):
+        cluster.send([{**samples("deploy", None, 1, service="s250")[0], "text": "v2"}])
+        for host in "h250", "h251":
+            cluster.send(samples("error_rate", 1, service="s250", host=host))
+        admin.click("#decisions a", "rollback_deploy s250")
+        admin.shows("#summary", "from=v2 to=v1")
+        admin.click("#summary button", "Abort")
+        admin.confirm("the wrong version")
+        admin.shows("#decision .badge", "aborting")
+        admin.shows("#summary", "admin cancelled it: the wrong version")
+        running.return_value = 200, {"state": "done"}
+        admin.shows("#decision .badge", "done")
+    ok(cluster, "release", "s250", "--kind", "rollback_deploy")
+
+
+def test_a_time_from_before_midnight_has_its_date(admin, cluster):
+    cluster.send(samples("quota_used", 9, tenant="t3"))
+    decided = datetime.fromtimestamp(cluster.decided("throttle_tenant", "t3")["time"], UTC)
+    midnight = datetime.combine(decided + timedelta(days=1), datetime.min.time(), UTC).timestamp()
+    for now, shown in (midnight - 0.5, f"{decided:%H:%M:%S}"), (midnight, f"{decided:%Y-%m-%d %H:%M:%S}"):
+        admin.run("Date.now = () => arguments[0] * 1000", now)
+        admin.open("#/decisions?target=t3&outcome=act")
+        admin.shows("#decisions .row", f"t3\n{shown} UTC")
 
 
 def test_each_count_opens_what_it_counts(admin, cluster, storm):

@@ -128,6 +128,8 @@ def test_an_action_waits_for_approval(cluster, target, needs_approval):
     assert target.kinds("h20") == []
     ok(cluster, "approve", wanted["action"]["id"])
     assert cluster.ended(wanted) == "done"
+    assert cluster.json("GET", f"/v1/actions/{wanted['action']['id']}")["approved_by"] == "admin"
+    assert "approved by admin" in ok(cluster, "why", "h20")
     assert (target.kinds("h20"), target.kinds("h25")) == (["drain_host"], [])
     assert "is not under way" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
 
@@ -335,6 +337,21 @@ def test_a_token_that_is_ordered_twice_is_made_once(cluster):
     assert one == other
     eventually(lambda: cluster.ask("GET", "/v1/head", token=one["token"])[0] == 200, "the token to work")
     ok(cluster, "token", "revoke", "twice")
+
+
+def test_a_revoked_token_that_0_9_0_made_with_the_role_operate_is_not_made_again(cluster):
+    """An order for `admin` is stored just as 0.9.0 stored one for `operate`."""
+
+    def order(role, key):
+        body, headers = {"name": "old", "roles": [role, "read"]}, {"Idempotency-Key": key}
+        return cluster.json("POST", "/v1/tokens", body, headers=headers, on="n1")
+
+    first = order("admin", "before")
+    cluster.json("POST", "/v1/tokens/revoke", {"name": "old"}, on="n1")
+    assert order("operate", "before") == first
+    assert cluster.ask("GET", "/v1/head", token=first["token"], on="n1")[0] == 401
+    assert order("operate", "after")["roles"] == ["read", "operate"]
+    ok(cluster, "token", "revoke", "old")
 
 
 @pytest.mark.parametrize("key", [{}, {"key": "abandoned"}])

@@ -214,3 +214,11 @@ def test_one_detail_is_found_in_whatever_order_they_were_stored(step):
     rows.details.sort(key=lambda detail: (bool(detail.key), step * detail.row))
     entry, numbers = entry_of(rows), range(len(EVENTS))
     assert [Frame(entry).detail(row) for row in numbers] == list(map(Frame(entry).details.get, numbers))
+
+
+def test_only_a_service_that_lists_instances_has_the_whole_fleets_found_by_their_hosts():
+    world = bare_world()
+    world.apply(Patch(services=[listing("a", Instance("p", "h0")), Service("b", "g", "t", ("h0",), "v1")]))
+    index = index_of(world).copy()
+    assert index.rows([Event(1, "error_rate", "b", "h1")]).unmatched and not index._tables.chains
+    assert not index.rows([Event(1, "error_rate", "a", "h0")]).unmatched and index._tables.chains

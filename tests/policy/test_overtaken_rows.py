@@ -103,6 +103,19 @@ def test_rows_keep_their_names_however_long_those_are():
         assert found == [name if name in ("p1", "p2") else f"stray {name}" for name in names]
 
 
+def test_only_its_readers_decode_the_names_of_an_instance_that_is_not_listed_yet(monkeypatch):
+    world = with_pods(bare_world(), "old")
+    entry = entry_of(index_of(world).rows(list(map(of_pod, ["new", "old", "newer"]))))
+    cutter = Cutter(world, ByPartition({0: range(PARTITIONS), 1: range(0), 2: range(PARTITIONS)}))
+    monkeypatch.delattr(Samples, "details_at")
+    routed = route_rows(Samples.read([entry]), cutter)
+    pieces = routed.run.deal(routed.readers)
+    assert not routed.run.strays and pieces.keys() == {0, 2} and pieces[0] == pieces[2]
+    run, event = Samples.unpack(pieces[0]), of_pod("new")
+    assert run.stray_instances == {entry.first: "new", entry.first + 2: "newer"}
+    assert run.strays[entry.first] == (event.signal, event.service, event.host, None)
+
+
 def test_details_of_any_size_are_located_and_cut_ones_are_refused():
     sizes = 0, 15, 16, 31, 32, 255, 256, 70_000
     details = [

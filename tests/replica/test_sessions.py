@@ -11,6 +11,7 @@ from galewatch.gate.api import BEHIND, Session
 from galewatch.notifier import Notifier
 from galewatch.replica.server import worker as serving
 from galewatch.replica.server.pacing import Pacing
+from galewatch.replica.server.progress import Progress
 from galewatch.replica.server.worker import Worker
 
 
@@ -19,7 +20,7 @@ class Rebuffed(Worker):
 
     def __init__(self):
         self._name, self._waiting_for, self._feeder, self._joined = "n6", None, None, ""
-        self.cancellations_at_join = []
+        self._has_gate, self.cancellations_at_join = True, []
 
     async def _join(self):
         self.cancellations_at_join.append(asyncio.current_task().cancelling())
@@ -59,7 +60,7 @@ class Eager(Worker):
         )
         self._gates = SimpleNamespace(append=self._append)
         self._name, self._session = "n1", Session("n1", "s")
-        self._seqs = itertools.count(1)
+        self._seqs, self._progress, self._has_gate = itertools.count(1), Progress(), True
 
     async def _append(self, _):
         self.reported.append(self.rested_s)

@@ -15,7 +15,7 @@ from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.stored import split
 from galewatch.log.entries import Kind
 from galewatch.policy import slots
-from galewatch.policy.inventory import Inventory
+from galewatch.policy.inventory import Inventory, Removed
 from galewatch.policy.world import Need, World
 from galewatch.replica.causes import peer_summaries
 from galewatch.replica.causes.graph import Graph, Rewirer
@@ -143,6 +143,46 @@ def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monk
             ours, theirs = Fingerprints(stances.beliefs), Fingerprints(whole.beliefs)
             assert ours.compare(theirs.view(rig.head), rig.head).distance == 0
     assert moves > 3 and world.catalog.epoch_start
+
+
+def test_a_service_that_returns_to_another_slice_costs_a_worker_nothing_that_peers_have_told_it():
+    rig = Followed()
+    world, service = rig.gate.world, rig.gate.world.topology["s1"]
+    rig.patch(services=[replace(service, id="grows-the-catalog")])
+    zone = Mates(rig.gate, rig.feeds, "s", a=[service.group], b=sorted({*world.groups} - {service.group}))
+    zone.start("a")
+    surroundings, slots = zone.start("b").beliefs.surroundings, np.array(world.instances_of("s1"))
+    sources = surroundings.sources["error_rate"]
+    rig.patch(remove=Removed(services=["s1"]))
+    zone.catch_up()
+    surroundings.seat(zone.workers["b"].groups, set())  # It now reads the retired instances as its own.
+    told, editions = sources.peer_summaries, surroundings._editions
+    assert (sources.own_slots(slots) >= 0).all()
+    rig.patch(services=[replace(service, hosts=service.hosts[:1])])
+    zone.catch_up()
+    assert sources.peer_summaries is told and surroundings._editions is editions
+    assert (sources.own_slots(slots) < 0).all()
+
+
+def test_a_calm_move_takes_the_short_way_and_leaves_what_the_gate_has(monkeypatch):
+    rig = Followed()
+    world, service = rig.gate.world, rig.gate.world.topology["s1"]
+    rig.patch(services=[replace(service, id="grows-the-catalog")])
+    zone = Mates(rig.gate, rig.feeds, "s", a=world.groups, b=[])
+    beliefs = zone.start("a").beliefs
+    rig.errors("s1", 0, instances=3)
+    rig.patch(services=[replace(service, hosts=(*service.hosts[1:], "h6"))])  # The feeder learns its fields.
+    rig.wait(0.1)
+    zone.catch_up()
+    series = np.array([beliefs.world.series_named("error_rate", "s1", service.hosts[1], None)])
+    assert beliefs.surroundings.summaries.of(series)["heard"] > 0
+    monkeypatch.setattr(beliefs.observations, "follow", None)
+    rig.patch(services=[replace(service, hosts=(*service.hosts[2:], "h6", "h7"))])
+    rig.wait(0.1)
+    zone.catch_up()
+    assert beliefs.surroundings.summaries.of(series)["heard"] == -np.inf
+    targets = {"service": ["s1"]}
+    assert_knows_the_same(known_of(beliefs.observations, targets), known_of(rig.gate.observations, targets))
 
 
 @pytest.fixture

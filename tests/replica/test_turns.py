@@ -81,6 +81,19 @@ def test_a_sudden_symptom_calls_on_the_second_group_only_just_before_it_fires():
     host.reports(BAD)
     assert host.calls() == (5, 0)
     host.reports(BAD)
+    assert host.calls() == (5, 2)
+    host.reports(BAD)
+    assert host.calls() == (5, 5)
+
+
+def test_a_second_group_waits_where_the_same_worker_has_said_yes_until_time_is_short():
+    host = Host(period_s=1)
+    think = host._reasoner.think
+    host._reasoner.think = lambda question: (20 if host.asked else 0.1, think(question)[1])
+    host.reports(BAD, BAD, BAD)
+    host.wait(1)
+    assert host.calls() == (5, 4)
+    host.wait(1.3)
     assert host.calls() == (5, 5)
 
 

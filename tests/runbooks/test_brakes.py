@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event
 from galewatch.gate import records
 from galewatch.gate.shard.health import PoolHealth
 from galewatch.policy.partitions import PARTITIONS
@@ -84,6 +85,18 @@ def test_a_silence_fires_beside_others_that_report_and_a_run_of_values_ends_it(g
         90 <= site.acted()["drain h0"] <= 92.5
         and 250 + 3 * gap_s <= site.acted()["undrain h0"] <= 253 + 3 * gap_s
     )
+
+
+@pytest.mark.parametrize(("silent_s", "acted"), [(0, []), (60, ["drain h0"])])
+def test_values_that_are_too_old_to_count_neither_begin_nor_end_a_silence(silent_s, acted):
+    """They may come from a slow clock, or be a dead host's backlog."""
+    site = Site(MUTE + DRAINS + BRAKE)
+    heat(site, 10, 0, 0, 0, 0, 0)
+    heat(site, silent_s, None, 0, 0, 0, 0)
+    for _ in range(60):
+        site.send([Event(site.time - 200, "heat", host="h0", value=0)])
+        heat(site, 1, None, 0, 0, 0, 0)
+    assert list(site.acted()) == acted
 
 
 def test_time_in_which_nobody_reported_does_not_count():

@@ -338,3 +338,13 @@ def test_a_successor_whose_samples_are_all_bad_shows_no_help_before_it_fires():
     site.place(c="h1", b="h2")
     site.pods(22, c=1, b=0)
     assert site.judged() == ["unknown"]
+
+
+@pytest.mark.parametrize(
+    ("slow", "restarted"), [({"b": 0}, True), ({"b": 1}, True), ({"a": 1, "b": 0}, False)]
+)
+def test_another_units_guard_says_nothing_of_a_unit_that_has_none(slow, restarted):
+    site = Fleet("restart: {" + UNIT.replace("firing}", "firing}, {condition: slow, is: clear}") + "}")
+    site.units(5, slow=slow)
+    site.units(15, slow=slow, a=1)
+    assert bool(site.acted()) == restarted

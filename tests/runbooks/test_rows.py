@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 from galewatch_compat.from_0_7 import move_traces
 from tests.evidence.stage import Stage
 from tests.runbooks.gateway import Gateway

@@ -6,6 +6,7 @@ from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 from zstandard import ZstdError
@@ -18,8 +19,10 @@ from galewatch.evidence.frames.plans import FrameRange, RowPlan
 from galewatch.frame_cache import client, shared_file, sources, store
 from galewatch.frame_cache.api import Chunk
 from galewatch.frame_cache.process import FrameCache
+from tests.cluster import QUICK, Cluster, small_inventory
 from tests.evidence.test_picking import plain_frame
 from tests.policy.test_topology import founded
+from tests.programs import eventually
 
 
 @pytest.mark.parametrize("count", [5, 10, 25, 60])
@@ -147,3 +150,15 @@ def test_nobody_waits_for_a_source_that_has_failed_until_it_has_answered_again(m
         assert await source.read(4) == 4 and asked == [1, 2, 4]
 
     asyncio.run(main())
+
+
+def test_3373_a_machine_with_only_workers_has_its_cache_before_the_first_event(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", nodes=6)
+    asyncio.run(cluster.init(small_inventory(), None, QUICK))
+    try:
+        asyncio.run(cluster.start_all())
+        supervisor = psutil.Process(cluster.pid("n6"))
+        eventually(lambda: any("cache" in child.cmdline() for child in supervisor.children()), "a cache")
+    finally:
+        for name in cluster.running:
+            cluster.kill(name)

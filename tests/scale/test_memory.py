@@ -24,6 +24,31 @@ while resident() > 100:
     assert time.monotonic() < deadline
     time.sleep(0.01)
 """
+TAKES_IT_AGAIN_UNSEEN = """
+import time, psutil
+from types import SimpleNamespace
+from galewatch.node import memory
+
+blocks = [b"x" * 100_000 for _ in range(2000)]
+del blocks[:-1]
+resident, looks = lambda: psutil.Process().memory_info().rss >> 20, iter(range(100))
+
+def between_looks(_):
+    if (look := next(looks)) == 10:
+        assert resident() < 100
+        [b"x" * 100_000 for _ in range(1500)]
+        assert resident() > 140
+    if look == 99:
+        raise SystemExit(resident() > 100)
+
+memory.time = SimpleNamespace(sleep=between_looks)
+memory.keep_giving_back()
+"""
+
+
+@pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="It needs a recent glibc.")
+def test_3822_what_a_lesser_peak_takes_between_two_looks_is_given_back():
+    subprocess.run([sys.executable, "-c", TAKES_IT_AGAIN_UNSEEN], check=True)
 
 
 @pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="It needs a recent glibc.")

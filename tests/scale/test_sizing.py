@@ -38,6 +38,10 @@ def test_a_member_leaves_three_cores_to_its_other_processes():
     assert sizing.choose(10 * NORTHGALE, 0, 8, True).shards == 5
 
 
+def test_the_deciders_and_the_commons_get_half_of_a_members_cores():
+    assert [sizing.choose(30 * NORTHGALE, 0, cores, True).deciders for cores in (4, 8, 32)] == [1, 3, 8]
+
+
 def test_spare_slots_do_not_count_toward_a_fleet_s_size():
     world = founded(100)
     world.grow({"instance": 1000})

@@ -5,12 +5,15 @@ import os
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from galewatch.cluster.config import LocalMachine
-from galewatch.node.children import Child
+from galewatch.gate.records import Report, unpack_record
+from galewatch.node import vouching
+from galewatch.node.children import Child, ChildGroup
 from galewatch.watchdog import pulse, watch
 from tests.cluster import QUICK, Cluster, small_inventory
 from tests.gate.server.test_part_processes import has_ended
@@ -127,3 +130,44 @@ def test_a_child_that_hangs_ends_with_its_parent(local_machine):
     finally:
         if not has_ended(hung):
             hung.send_signal(signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    ("body", "goes_on"),
+    [
+        ("while True: pass", True),
+        ("os.kill(os.getpid(), signal.SIGSTOP)", False),
+        ("pulse.say_starting(False)\n    while True: pass", False),
+    ],
+    ids=["too busy to speak", "stopped", "started"],
+)
+def test_a_supervisor_vouches_only_for_a_child_that_is_at_work_on_its_start(
+    local_machine, monkeypatch, body, goes_on
+):
+    monkeypatch.setattr(vouching, "VOUCH_EVERY_S", 0.01)
+    told = []
+
+    async def append(_, record, **__):
+        told.append(unpack_record(record))
+
+    async def scenario():
+        group = ChildGroup("executor", local_machine)
+        jobs = [
+            *map(asyncio.create_task, [group.keep_running(), vouching.keep_vouching(local_machine, group)])
+        ]
+        async with asyncio.timeout(PATIENCE_S):
+            while not (told and pids(local_machine) and group.children[0].is_starting == goes_on):
+                await asyncio.sleep(0.01)
+        count = len(told)
+        await asyncio.sleep(10 * watch.LOOK_EVERY_S)
+        has_gone_on = len(told) > count + 2
+        os.kill(pids(local_machine)[0], signal.SIGKILL)
+        for job in jobs:
+            job.cancel()
+        await asyncio.wait(jobs)
+        return has_gone_on
+
+    monkeypatch.setattr(vouching, "LogClient", lambda _: SimpleNamespace(append=append, close=lambda: None))
+    (local_machine.data / "sitecustomize.py").write_text(IMPOSTOR.format(body))
+    assert asyncio.run(scenario()) == goes_on
+    assert told[0] == Report("n1", "", 0, 0)

@@ -20,7 +20,7 @@ def retract(
     service: Annotated[str | None, Option(help="The service that it was about.")] = None,
     host: Annotated[str | None, Option(help="The host that it was about.")] = None,
     tenant: Annotated[str | None, Option(help="The tenant that it was about.")] = None,
-    reason: Annotated[str, Option(help="Kept in the log.")] = "",
+    reason: Annotated[str, Option("--reason", "-m", help="Kept in the log.")] = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,

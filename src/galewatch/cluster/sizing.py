@@ -18,12 +18,12 @@ SERIES_PER_DECIDER = 1_100_000
 STORM_CORES = 2 / 3
 """With so many series, each process takes about this much in a hard storm."""
 USUAL_SHARE, LARGEST_SHARE = 3 / 8, 0.7
-"""Shards get the first part of a machine's cores, and so do workers. More processes than that would only wait
-for each other in a storm, and each costs memory, a look at every event, and a message in every round."""
+"""Shards and workers each get the first part of a machine's cores, and up to the second if they need it. Each
+further process costs memory, a look at every event, and a message in every round."""
 ORDINARY_SERIES_MAX, GATEWAYS_ORDINARY_SERIES_MAX = 1_350_000, 4_000_000
-"""With more, a process would be over a third full on an ordinary day, so its kind gets the larger share."""
-STORM_WORKERS_MAX = 20
-"""A storm fills workers first, so they get the larger share in any case until their zone has this many."""
+"""With more, a process would be over a third full on an ordinary day, so its kind needs another."""
+STORM_WORKERS = 20
+"""A storm fills workers first, so a zone needs this many however calm its ordinary day is."""
 SHARDS_MAX = 32
 """Between this and one for each partition, some shards would have twice the work of the others."""
 MEMBERS_CORES, SERIES_PER_MEMBERS_CORE = 1.2, 12_000_000
@@ -63,13 +63,12 @@ def choose(series: int, share: float, cores: float, holds_log: bool, other_cores
     def count(kind: str, wanted: float, room: float) -> int:
         return max(1, int(min(math.ceil(wanted), room, PROCESSES_MAX[kind])))
 
-    def room_on(all_cores: float, own_series: float) -> float:
-        needed = min(math.ceil(own_series / ORDINARY_SERIES_MAX), LARGEST_SHARE * all_cores)
-        return max(math.ceil(USUAL_SHARE * all_cores), needed)
+    def room_on(all_cores: float, own_series: float, needed_in_a_storm: float = 0) -> float:
+        needed = max(math.ceil(own_series / ORDINARY_SERIES_MAX), needed_in_a_storm)
+        return max(math.ceil(USUAL_SHARE * all_cores), min(needed, LARGEST_SHARE * all_cores))
 
     own_series = share * series
-    room_for_a_storm = min(LARGEST_SHARE * cores, share * STORM_WORKERS_MAX)
-    room_for_workers = cores / 2 if holds_log else max(room_on(cores, own_series), room_for_a_storm)
+    room_for_workers = cores / 2 if holds_log else room_on(cores, own_series, share * STORM_WORKERS)
     room_for_gateways = min(max(cores / 8, math.ceil(own_series / GATEWAYS_ORDINARY_SERIES_MAX)), cores / 3)
     workers = count("workers", own_series / SERIES_PER_WORKER, room_for_workers)
     gateways = count("gateways", own_series / SERIES_PER_GATEWAY, room_for_gateways)
@@ -78,7 +77,9 @@ def choose(series: int, share: float, cores: float, holds_log: bool, other_cores
     # In a storm a dealer, a feeder, the commons, a history and a log take three cores between them.
     room_for_shards = max(cores / 3 if share else max(2, cores - 3), room_on(other_cores, series))
     shards = count("shards", series / SERIES_PER_SHARD, min(room_for_shards, SHARDS_MAX))
-    deciders = count("deciders", series / SERIES_PER_DECIDER, cores / 3 if share else cores / 2)
+    # Several deciders and the commons wait for each other, so each needs a core that nothing else wants.
+    room_for_deciders = cores / (3 if share else 2) - 1
+    deciders = count("deciders", series / SERIES_PER_DECIDER, room_for_deciders)
     return Processes(shards, workers, gateways, deciders)
 
 

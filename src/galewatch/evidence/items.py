@@ -1,7 +1,7 @@
 """Reads a need's premises for each of its items (`policy/items.py`). The gate and the replicas share it.
 
 Invariant: an item's symptom and undo are read only on its own variants, which `ownership.py` picks out.
-Where it has none, the condition is unknown.
+Where it has none, the condition is unknown. But a guard that it has never had is clear, as any new series is.
 """
 
 import math
@@ -21,7 +21,7 @@ from galewatch.evidence.premises import Premises
 from galewatch.policy.items import HOST, INSTANCE, OTHERS, UNNAMED, WHOLE, Item, item_of, labels_in, unit_of
 from galewatch.policy.world import Need
 
-_UNSEEN = ConditionReading(UNKNOWN)
+_UNSEEN, _NEVER_HEARD = ConditionReading(UNKNOWN), ConditionReading(CLEAR)
 
 
 class ItemIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -244,16 +244,16 @@ class Items:
         """As `Observations.pods`, with only the variants that bear on the unit. It is never empty."""
         variants, found = self._owners.variants(series, census.premise.condition), []
         is_first = census.premise.condition == self._first.premise.condition
-        own = self._owners.bearing(unit, census, series, self._is_a_guard(census))
+        own = self._owners.bearing(unit, census, series, is_a_guard := self._is_a_guard(census))
         for pod in self._observations.pods(series, census.premise.condition):
             if not pod.counts or (pods is not None and pod.pod not in pods):
                 continue
             bearing = [one.variant for one in own if one.variant.reading.pod == pod.pod]
             used.update((one.variant, pod.pod) for one in bearing)
             if len(bearing) < sum(one.variant.reading.pod == pod.pod for one in variants):
-                # A healthy variant that has just ended says nothing, as in a whole series' reading.
-                telling = [one.reading for one in bearing if one.reading.lost or not one.reading.may_resume]
+                telling = [one.reading for one in bearing if not one.says_nothing]
                 found += [replace(together(telling or [_UNSEEN]), pod=pod.pod, counts=True)] * bool(bearing)
             elif bearing or not is_first or (not unit and pod.heard > -math.inf):
                 found.append(pod)  # One that was never heard starts clear, which shows no recovery.
-        return found or [_UNSEEN]
+        is_unguarded = is_a_guard and variants and not (own or series in self._owners.holders(unit, census))
+        return found or [_NEVER_HEARD if is_unguarded else _UNSEEN]

@@ -171,7 +171,7 @@ class Readings:
         return silence.lost_firing(self.tables, time)
 
     def crowded(self, time: float) -> list[int]:
-        """The series whose bad samples can make no run: a label differs on each, or there is no room."""
+        """The series whose bad samples can make no run: a label keeps changing, or there is no room."""
         return silence.crowded(self.tables, time)
 
     # Deploys and changes

@@ -115,7 +115,7 @@ class ExecutorJob:
 
     @property
     def attempt(self) -> int:
-        """The one to ask about."""
+        """The number of the attempt to ask the actuator about, past any that are known to be void."""
         return max(self.act.attempt, self.void_through + 1)
 
     def awaits_answer(self, now: float) -> bool:
@@ -165,7 +165,7 @@ class Executor:
         return next((job.act for job in self._jobs.values() if job.act.ends_generation is not None), None)
 
     def hear_start(self, attempt: Attempt) -> None:
-        """The target has begun it, though the call that sent it is still open."""
+        """Notes that the target has begun an attempt, though the call that sent it is still open."""
         job = self._jobs.get(attempt.id)
         if job and job.executing_since is not None and job.act.attempt == attempt.attempt:
             job.started, job.rests_until = True, -math.inf
@@ -175,7 +175,7 @@ class Executor:
             self._jobs[action].rests_until = -math.inf
 
     def hear_stop(self, reason: str, now: float) -> None:
-        """Of a stop in the log that is newer than all that it has seen, and that no gate tells of."""
+        """Aborts every running job, for a new stop that is in the log and that no gate has told of."""
         for job in filter(_is_running, self._jobs.values()):
             job.act, job.due = msgspec.structs.replace(job.act, abort=reason), now
             job.rests_until = -math.inf
@@ -244,7 +244,7 @@ class Executor:
         return records, calls
 
     def rest_s(self, now: float) -> float:
-        """For so long, a step does nothing unless there is news."""
+        """Returns how long `step` will have nothing to do, unless there is news."""
         return min((job.rests_until for job in self._jobs.values()), default=math.inf) - now
 
     def still_wants(self, call: ActuatorCall) -> bool:
@@ -383,7 +383,10 @@ class Executor:
             self.limits.withdraw(job.act.id, keeps_grant=True)
 
     def _end_of_rest(self, job: ExecutorJob, now: float) -> float:
-        """Of a job that has nothing to do now. Only a queue and a claimed action's usual waits are rest."""
+        """Returns until when `step` may skip a job that has nothing to do now.
+
+        Only a job that is queued, or in one of a claimed action's usual waits, may be skipped.
+        """
         act = job.act
         if job.is_queued:
             return now + RESEND_S
@@ -482,7 +485,10 @@ def _is_running(job: ExecutorJob) -> bool:
 
 
 def _has_taken_effect(result: Result, act: ActionRecord) -> bool:
-    """Or never will. The other results end the job, so while the job lasts they have not."""
+    """Says whether the action's record shows this result already, or never will.
+
+    The results not named here end the job, so while the job lasts they have not taken effect.
+    """
     if act.may_run_despite(result.outcome, result.attempt):
         return True
     if result.outcome in ("void", "refused", "unsent") and act.started:

@@ -15,7 +15,7 @@ from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
-from galewatch.gate.records import Hold
+from galewatch.gate.records import Hold, Mode
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incident_views import IncidentTotals, IncidentView
@@ -346,6 +346,8 @@ class Prospect(msgspec.Struct, frozen=True):
     """If not 0: a decision at this position or later may say more."""
     rule: str | None = None
     """The one that blocks it now. A need that goes from one blocker to another gets no new decision."""
+    mode: Mode = "live"
+    """In which the agent would take it on this target."""
 
 
 class Explanation(msgspec.Struct, frozen=True):
@@ -513,14 +515,13 @@ DECISIONS: Method[ReadDecisions, Decisions] = Method("decisions", ReadDecisions,
 TALLIES: Method[int, dict[str, Tally]] = Method("tallies", int, dict[str, Tally])
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, OrderAnswer | None] = Method("answer", Lookup, OrderAnswer | None)
-PatchesAwaited = tuple[int, int, int]
-"""The index and the position of the first patch, and the position of the last."""
 ConfirmedAnswers = tuple[int, list[tuple[int, OrderAnswer]]]
 """The newest index that is confirmed, and answers as `recent_answers.py` has them, which hold up to it."""
-PATCH_ANSWERS: Method[PatchesAwaited, ConfirmedAnswers] = Method(
-    "patch_answers", PatchesAwaited, ConfirmedAnswers
+PATCH_ANSWERS: Method[Lookup, tuple[ConfirmedAnswers, list[str]]] = Method(
+    "patch_answers", Lookup, tuple[ConfirmedAnswers, list[str]]
 )
-"""It waits until the first patch is confirmed."""
+"""It waits until that patch is confirmed, and answers for the later ones too. It also names the two members
+whose marks last matched."""
 NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
@@ -538,6 +539,9 @@ UNDATED: Method[int, dict[str, float]] = Method("undated", int, dict[str, float]
 """By service: when a deploy notice with no time arrived that bars its rollback."""
 RETRACTIONS: Method[int, list[Retracted]] = Method("retractions", int, list[Retracted])
 REACH: Method[int, None] = Method("reach", int, None)
+BUSY_UNTIL: Method[tuple[int, float], float] = Method("busy_until", tuple[int, float], float)
+"""Takes an entry's index and age, and waits as `REACH` does. Answers with the share of the time since that
+entry was stored in which the gate's busiest stage had work (`idleness.py`)."""
 STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 
 # For other gates

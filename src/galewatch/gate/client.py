@@ -56,7 +56,8 @@ class GateClient:
         """When each gate that is being watched was last silent or behind."""
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._lookouts: dict[Link, LivenessProbe] = {}
-        self._patch_answers = PatchAnswerStream(self._in_turn, partial(self._try, api.PATCH_ANSWERS))
+        self._patch_answers = PatchAnswerStream(self._markers_first, self._ask_for_patch_answers)
+        self._markers: list[str] = []
 
     async def append(
         self,
@@ -143,6 +144,16 @@ class GateClient:
         if self._current != self._members[0]:
             self._start_review()
         return sorted(gates, key=lambda gate: self._failed_at.get(gate.name, -math.inf))
+
+    def _markers_first(self) -> list[Machine]:
+        """A patch is confirmed once the two gates that mark have folded it. Any other may be behind them."""
+        return sorted(
+            self._in_turn(), key=lambda gate: (gate.name in self._failed_at, gate.name not in self._markers)
+        )
+
+    async def _ask_for_patch_answers(self, gate: Machine, first: api.Lookup) -> api.ConfirmedAnswers:
+        answers, self._markers = await self._try(api.PATCH_ANSWERS, gate, first)
+        return answers
 
     async def _try(
         self, method: Method[Req, Rep], gate: Machine, request: Req, timeout_s: float = _ANSWER_S

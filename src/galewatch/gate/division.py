@@ -19,11 +19,11 @@ def news_for_commons(news: News) -> News:
 
 
 def news_for_deciders(news: News, deciders: int) -> list[News]:
-    if deciders == 1:
-        parts = [News(news.position, **{field: getattr(news, field) for field in _BY_NEED})]
-    else:
-        parts = [News(news.position) for _ in range(deciders)]
-        for field in _BY_NEED:
+    parts = [News(news.position, repeated=news.repeated) for _ in range(deciders)]
+    for field in _BY_NEED:
+        if deciders == 1:
+            setattr(parts[0], field, getattr(news, field))
+        else:
             tables = [getattr(part, field) for part in parts]
             for need, value in getattr(news, field).items():
                 tables[decider_of(need.target, deciders)][need] = value

@@ -1,6 +1,6 @@
 """A whole gate in one process: committed entries in, decisions out. It does no IO and reads no clock.
 
-It only puts a dealer, its shards and an decider together. `dealer/dealer.py` has the order of their work.
+It only puts a dealer, its shards and an arbiter together. `dealer/dealer.py` has the order of their work.
 
 Invariant: its state after a round depends only on the log up to there, down to the bytes of its checkpoint.
 So members agree without talking, and a failover loses nothing.
@@ -25,6 +25,7 @@ from galewatch.gate.dealer.transport import ShardTransport
 from galewatch.gate.decider.decider import Decider
 from galewatch.gate.output import Output
 from galewatch.gate.parts import assembly
+from galewatch.gate.parts.commons import CommonsPart
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.state.memory import Memory
 from galewatch.gate.transport import COMMONS, HISTORY, Address, Layout, LocalCarrier, ShufflingCarrier
@@ -78,7 +79,9 @@ class Gate:
         )
         self.dealer = Dealer(world, state, shard_set, ArbiterLink(world, layout, carrier, shard_set.flush))
         self.clock, self.view = self.dealer.clock, GateView(carrier.receive(COMMONS, HISTORY))
-        self.memory: Memory = self.parts[COMMONS].memory
+        part = self.parts[COMMONS]
+        self.commons: CommonsPart = part if layout.separate_deciders else part.commons
+        self.memory: Memory = self.commons.memory
         """The commons' memory. Its clock and its roster are copies of the dealer's."""
 
     @property
@@ -98,12 +101,13 @@ class Gate:
 
     @property
     def coordinator(self) -> Coordinator:
-        return cast(Coordinator, self.parts[COMMONS].coordinator)
+        return self.commons.coordinator
 
     @property
     def deciders(self) -> list[Decider]:
         """Returns each decider's."""
-        return [self.parts[address].decider for address in self.layout.decider_addresses]
+        separate = [self.parts[address] for address in self.layout.separate_deciders]
+        return [part.decider for part in separate or [self.parts[COMMONS].decider]]
 
     @property
     def decider(self) -> Decider:

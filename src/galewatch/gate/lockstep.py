@@ -8,6 +8,7 @@
        ◀──── Answering ───  answer `is_last`      ──── Obeyed ──────▶   if the order names a target or action
        ───── Closing ────▶
 
+If the shards' news names `repeated` services, the deciders first share those services' `Rollbacks`.
 Every decider sends the same sequence of messages, and the commons answers once it has one from each.
 """
 
@@ -15,6 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence.deploys.releases import Rollback
 from galewatch.gate.exchange import Proposal, Rulings
 from galewatch.gate.messages import InstancesMoved, PatchVerdicts
 from galewatch.gate.records import Hold
@@ -85,6 +87,13 @@ class Objection(NamedTuple):
     cause: str
 
 
+class Rollbacks(_Message, frozen=True):
+    """The real rollbacks of the services in `News.repeated`, as they stand before that news is heard. Each
+    decider sends those that it has, and the commons answers with them all."""
+
+    by_service: dict[str, list[Rollback]]
+
+
 # From the commons to a decider
 
 
@@ -132,7 +141,7 @@ class PastBarrier(_Message, frozen=True):
     """Its own targets that a retry or an order for an incident covers."""
 
 
-FromCommons = Opening | Briefing | Answering | PastBarrier
+FromCommons = Opening | Rollbacks | Briefing | Answering | PastBarrier
 
 
 # From a decider to the commons
@@ -183,5 +192,5 @@ class _SentClosing(Closing, frozen=True, tag="Closing"):
     result: SentResult
 
 
-ToCommons = Opened | Failing | Asking | AtBarrier | Obeyed | _SentClosing
+ToCommons = Opened | Rollbacks | Failing | Asking | AtBarrier | Obeyed | _SentClosing
 """These are the types by which the commons decodes."""

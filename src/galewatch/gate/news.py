@@ -9,6 +9,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.clusters import Doubt, first_doubts
 from galewatch.evidence.deploys.doubts.losses import Loss
@@ -21,12 +22,17 @@ T = TypeVar("T")
 
 
 class HostsHeard(msgspec.Struct, frozen=True, array_like=True):
-    """A host's instances may be in any shard. It is silent if some shard says so, and none hears it."""
+    """A host's instances may be in any shard. It is silent if some shard says so, and none hears it.
+
+    Each field has a bit for each slot, so that a fleet that falls silent costs no more than one that reports.
+    """
 
     heard: bytes
-    """A bit for each slot."""
-    silent: dict[int, str]
-    """By slot."""
+    silent: bytes
+
+    def is_silent(self) -> NDArray[np.bool_]:
+        """By slot."""
+        return np.unpackbits(np.frombuffer(self.silent, np.uint8), bitorder="little").view(np.bool_)
 
 
 class SilenceNews(msgspec.Struct, frozen=True):
@@ -77,6 +83,8 @@ class News(msgspec.Struct, array_like=True):
     """The failing instances that have left the inventory, each as the item that names it."""
     sites: dict[str, dict[str, SiteHealth]] = {}
     """By the condition of each `wait_for` rule, and by site. Every step has it."""
+    repeated: list[str] = []
+    """The sorted `repeated_services` of the statuses. Every decider and the commons get them all."""
 
 
 class SentNews(News):
@@ -107,6 +115,22 @@ def merged(news: Sequence[News]) -> News:
             name: {site: health for part in news for site, health in part.sites[name].items()}
             for name in news[0].sites
         },
+        sorted({service for part in news for service in part.repeated}),
+    )
+
+
+def repeated_services(statuses: dict[Need, NeedStatus]) -> list[str]:
+    """Returns the services whose repeated notices bear on the need of a target with another name, such as a
+    host. Their rollbacks tell whether those notices are deploys, and another decider may have them."""
+    return sorted(
+        {
+            repeat.service
+            for need, status in statuses.items()
+            if status.repeats or status.repeats_in_episode or status.items
+            for own in (status, *status.items.values())
+            for repeat in own.repeats + own.repeats_in_episode
+            if repeat.service != need.target
+        }
     )
 
 
@@ -142,11 +166,9 @@ def _in_order(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
 
 
 def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:
-    heard = np.bitwise_or.reduce([np.frombuffer(one.heard, np.uint8) for one in parts]).tobytes()
-    silent = {slot: name for one in parts for slot, name in one.silent.items()}
-    return HostsHeard(
-        heard, {slot: silent[slot] for slot in sorted(silent) if not heard[slot // 8] >> slot % 8 & 1}
-    )
+    heard = np.bitwise_or.reduce([np.frombuffer(part.heard, np.uint8) for part in parts])
+    silent = np.bitwise_or.reduce([np.frombuffer(part.silent, np.uint8) for part in parts])
+    return HostsHeard(heard.tobytes(), (silent & ~heard).tobytes())
 
 
 def _merged_silence(parts: list[SilenceNews]) -> SilenceNews:

@@ -58,7 +58,8 @@ WORLD: Method[None, Drafted] = Method("world", None, Drafted)
 SITE_INVENTORY: Method[str, Drafted] = Method("site_inventory", str, Drafted)
 SERIES: Method[api.About, Drafted | None] = Method("series", api.About, Drafted | None)
 """None if the policy has no such signal."""
-FLEET_SERIES: Method[None, int] = Method("fleet_series", None, int)
+FLEET_SERIES: Method[None, int | None] = Method("fleet_series", None, int | None)
+"""None while the first inventory is still coming in pieces."""
 LIVE_SERIES: Method[None, int] = Method("live_series", None, int)
 OPENING: Method[api.FeedUpdate, api.Parcel] = Method("opening", api.FeedUpdate, api.Parcel)
 """Takes a feed's first update. The world may be of that entry, or of any later one."""
@@ -125,8 +126,9 @@ class DealerQueryHandlers:
         series = series_about(world, about.signal, about.subject)
         return Drafted(encode(series), *self._place, self._names.changed_index)
 
-    async def _fleet_series(self, _: None) -> int:
-        return self._dealer.world.catalog.size
+    async def _fleet_series(self, _: None) -> int | None:
+        world = self._dealer.world
+        return None if world.catalog.size and not world.version else world.catalog.size
 
     async def _live_series(self, _: None) -> int:
         return self._dealer.world.live_series

@@ -136,6 +136,7 @@ class Report(Tagged, frozen=True):
 
     worker: str
     session: str
+    """With none, it is the machine's supervisor that says that the worker is starting, and is at work."""
     seq: int
     prefix: int
     withdrawals: list[Withdrawal] = []
@@ -146,7 +147,11 @@ class Report(Tagged, frozen=True):
     grounds: bytes = b""
     """Each proposal's trace and lineage, compressed. They are most of a vote, and no gate reads them."""
     is_loading: bool = False
-    """It has yet to get the past of some targets that have moved to it."""
+    """It has yet to get the past of some targets that have moved to it. With no prefix, it lacks all."""
+    progress: int = 0
+    """With no prefix: how many steps its process has taken towards beliefs that are current."""
+    is_cut_off: bool = False
+    """With no prefix: the last gate that it tried did not answer."""
 
     def packed(self) -> "Report":
         """With its proposals' traces and lineage moved to `grounds`."""
@@ -409,6 +414,8 @@ class SetMode(Switch, frozen=True, tag="mode"):
     mode: Mode
     expires_s: float = 900
     """How long an action may wait for approval."""
+    select: tuple[str, ...] | None = None
+    """As in `Hold`. With none, it covers every target, and so replaces all earlier orders for the kind."""
 
 
 class Approve(Order, frozen=True):

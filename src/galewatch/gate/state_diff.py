@@ -23,6 +23,8 @@ import xxhash
 import zstandard
 from msgspec import Raw
 
+from galewatch.packed_dict import PackedDict
+
 _ABSENT: Any = object()
 _HASHES = 1 << 64
 _ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"  # MessagePack's headers, each followed by a length.
@@ -150,7 +152,7 @@ class TrackedDict(dict[Any, Any], MutableMapping[Any, Any]):
 
     def __init__(self, rows: Mapping[Any, Any], number: int, written: set[int]) -> None:
         """It adds its `number` to `written`, so that a step need not look at every table."""
-        super().__init__(rows)
+        dict.__init__(self, rows)
         self._number, self._written = number, written
         self.before: dict[Any, Any] = {}
         """What each written key held when the step began."""
@@ -163,7 +165,7 @@ class TrackedDict(dict[Any, Any], MutableMapping[Any, Any]):
         if key not in self.before:
             self.before[key] = self.get(key, _ABSENT)
             self._written.add(self._number)
-        dict.__setitem__(self, key, value)
+        self._store(key, value)
 
     def __delitem__(self, key: Any) -> None:
         self.before.setdefault(key, dict.pop(self, key))
@@ -177,9 +179,21 @@ class TrackedDict(dict[Any, Any], MutableMapping[Any, Any]):
         del self[key]
         return value
 
+    _store: Callable[..., None] = dict.__setitem__
+
     # A dictionary's own versions of these would bypass the three above.
     clear, popitem = MutableMapping.clear, MutableMapping.popitem
     setdefault, update = MutableMapping.setdefault, MutableMapping.update
+
+
+class _TrackedPackedDict(TrackedDict, PackedDict[Any]):
+    """`before` may have a deleted row still packed. That is never compared, unless its table is trimmed."""
+
+    def __init__(self, rows: PackedDict[Any], number: int, written: set[int]) -> None:
+        TrackedDict.__init__(self, rows.copy(), number, written)
+        PackedDict.__init__(self, rows.value_type, rows.is_in_use)
+
+    _store = PackedDict.__setitem__
 
 
 put_unwatched: Callable[[dict[Any, Any], Any, Any], None] = dict.__setitem__
@@ -228,7 +242,10 @@ class ChangeTracker:
 
     def table(self, path: str, rows: Mapping[Any, Any]) -> TrackedDict:
         """The watched dictionary to use in place of `rows`."""
-        self._tables.append((path, table := TrackedDict(rows, len(self._tables), self._written)))
+        tracked: Callable[..., TrackedDict] = (
+            _TrackedPackedDict if isinstance(rows, PackedDict) else TrackedDict
+        )
+        self._tables.append((path, table := tracked(rows, len(self._tables), self._written)))
         return table
 
     def note(self, path: str, key: object, value: object) -> None:

@@ -55,6 +55,11 @@ class Layout(NamedTuple):
     def decider_addresses(self) -> list[Address]:
         return [Address("decider", number) for number in range(self.deciders)]
 
+    @property
+    def separate_deciders(self) -> list[Address]:
+        """Those that other parts send to. An only decider runs within the commons' part."""
+        return self.decider_addresses if self.deciders > 1 else []
+
 
 def owner_of(partition: int, count: int) -> int:
     """Returns which of `count` shards, or of `count` deciders, has a partition."""

@@ -5,7 +5,7 @@
 #include "packing.h"
 #include "table.h"
 
-_Static_assert(sizeof(struct calm_row) == 128 && sizeof(struct chunk) == 64, "native/table.py makes pools of such items");
+_Static_assert(sizeof(struct calm_row) == 128 && sizeof(struct chunk) == 64, "table_memory.py makes pools of such items");
 
 enum { REST_BYTES_MAX = 10 * CALM_WORDS_MAX };
 

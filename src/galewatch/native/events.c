@@ -122,6 +122,8 @@ Found find_loosely(const Finder *finder, const Signal *signal, const uint64_t *g
         if (finder->is_absent[series]) return found;
     } else {
         int part = pod == NO_HOST ? BY_ID : BY_HOST;
+        names[HOST] = names[INSTANCE] = NO_NAME;
+        if (!cell_for(&finder->tables[LISTING], subject_key(finder->py, names))->number) return found;
         if (!finder->tables[part].size) return (Found){-part, 0, 0};
         if (!(series = complete(finder, signal, part, key))) return found;
     }

@@ -14,8 +14,9 @@ enum { SIGNAL, SERVICE, HOST, TENANT, INSTANCE, NAMES, TEXT = NAMES, TS, VALUE, 
 enum { WORDED = 1, KEYED = 2 };
 enum { NO_INSTANCE = 1, NO_HOST, UNLISTED_POD };
 enum { DECLARED = 1, STATED = 2, ROUTED = 4, RATE = 8, UNREAD = 16, INTRICATE = 32 };
-// The first tables are numbered as the fields are. The other two find listed instances by a part of their names.
-enum { BY_HOST = NAMES, BY_ID, TABLES };
+// The first tables are numbered as the fields are. The next two find listed instances by a part of their names,
+// and the last has the services that have listed any.
+enum { BY_HOST = NAMES, BY_ID, LISTING, TABLES };
 // In place of a name's hash.
 enum { NO_NAME, EMPTY_NAME };
 

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.library import Integers, address, kernel
 
-SIGNAL, SERVICE, HOST, TENANT, INSTANCE, BY_HOST, BY_ID = range(7)
+SIGNAL, SERVICE, HOST, TENANT, INSTANCE, BY_HOST, BY_ID, LISTING = range(8)
 """A finder's tables. The first five are also the columns of the hashes of an event's names."""
 NAMES = 5
 NO_NAME, EMPTY_NAME = 0, 1
@@ -192,7 +192,7 @@ class Finder:
     def use(self, tables: dict[int, HashTable], chains: dict[int, NDArray[np.uint32]]) -> None:
         """Call it again whenever one has grown. For `chains`, see `next` in `events.h`."""
         tables, words = {SIGNAL: self._signals, **tables}, list(self._head)
-        for number in range(BY_ID + 1):
+        for number in range(LISTING + 1):
             words += tables[number].described if number in tables else (0, 0)
         words += (chains[part].ctypes.data if part in chains else 0 for part in (BY_HOST, BY_ID))
         self._described, self._used = (c_int64 * len(words))(*words), (tables, dict(chains))

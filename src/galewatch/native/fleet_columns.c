@@ -49,10 +49,13 @@ int64_t blobs_put(Arena *arena, int64_t slot, const char *blob, int64_t size) {
     return 0;
 }
 
-// As `blobs_put`, for blobs that lie end to end. Their lengths are in units of so many bytes. It may be called
-// again from the start.
-int64_t blobs_put_all(Arena *arena, const int32_t *slots, const int32_t *lengths, int64_t count, int64_t unit,
-                      const char *blobs) {
+// As `blobs_put`, for blobs that lie end to end in `size` bytes. Their lengths are in units of so many bytes. It may
+// be called again from the start. Returns -1, with nothing changed, unless they fit those bytes and the arena's slots.
+int64_t blobs_put_all(Arena *arena, int64_t slot_count, const uint32_t *slots, const uint32_t *lengths, int64_t count,
+                      int64_t unit, const char *blobs, int64_t size) {
+    for (int64_t at = 0; at < count; at++)
+        if (slots[at] >= slot_count || (size -= unit * lengths[at]) < 0) return -1;
+    if (size) return -1;
     for (int64_t at = 0, missing; at < count; blobs += unit * lengths[at++])
         if ((missing = blobs_put(arena, slots[at], blobs, unit * lengths[at]))) return missing;
     return 0;

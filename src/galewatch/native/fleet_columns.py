@@ -18,7 +18,9 @@ NO_STAND_IN = -1
 _WORD, _SIZE_CLASSES, _SPARE_BYTES = 8, 256, 4096
 
 _put = kernel("blobs_put", c_void_p, c_int64, c_char_p, c_int64, brief=True)
-_put_all = kernel("blobs_put_all", c_void_p, c_char_p, c_char_p, c_int64, c_int64, c_char_p, brief=True)
+_put_all = kernel(
+    "blobs_put_all", c_void_p, c_int64, c_char_p, c_char_p, c_int64, c_int64, c_char_p, c_int64, brief=True
+)
 
 
 class Blobs:
@@ -72,12 +74,12 @@ class Blobs:
         """`slots` and `lengths` have 32-bit numbers. The blobs lie end to end, each so many units long."""
         if not slots:
             return
-        is_whole = (
-            len(lengths) == len(slots) and len(joined) == unit * np.frombuffer(lengths, np.uint32).sum()
-        )
-        if not is_whole or 2 * int(np.frombuffer(slots, np.uint32).max()) >= len(self._spans):
-            raise IndexError("the blobs do not fit their slots")
-        while missing := _put_all(self.address, slots, lengths, len(slots) // 4, unit, joined):
+        if len(lengths) != len(slots):
+            raise IndexError("the blobs are not as many as their slots")
+        given = len(self._spans) // 2, slots, lengths, len(slots) // 4, unit, joined, len(joined)
+        while missing := _put_all(self.address, *given):
+            if missing < 0:
+                raise IndexError("the blobs do not fit their slots")
             self._grow(_WORD * missing + len(joined))
 
     @property

@@ -540,10 +540,8 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     if (row->state == row->base.state && !is_forgotten) row->base.discovered_s = discovered_of(s);
     if (brings_a_target(t, row, s)) set_target(t, row, s->target), news |= alert || row->flags & OWES ? CHANGED : END;
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
-    if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series_of(t, row->slot)->strangers) {
-        struct series *series = series_to_write(t, row->slot);
-        series->strangers = 0, series->strangers_from = series->strangers_to = 0;
-    }
+    if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series_of(t, row->slot)->strangers)
+        series_to_write(t, row->slot)->strangers = 0;
 
     if (s->ts < row->born && !alert) {  // It is older than the sample that opened the row.
         if (row->base.state == UNKNOWN) row->base.dated = smaller(row->base.dated, s->ts);
@@ -791,9 +789,11 @@ __attribute__((noinline)) static int take_answer(struct table *t, int64_t slot, 
 // Silence
 
 // Files a value in a table that reads silence: as a healthy sample of its whole subject, dated at its arrival.
+// One that is too old to count may be a dead subject's backlog, or come from a slow clock, so it leads neither way.
 __attribute__((noinline)) static int take_sign_of_life(struct table *t, int64_t slot, const struct sample *s, int mark) {
     if (mark || isnan(s->value)) return END;
-    const struct sample sign = {.position = s->position, .stamp = s->stamp, .sent_ts = s->time, .ts = s->time, .time = s->time};
+    const double value = s->time - s->ts > t->rule.late_s ? t->rule.fires : 0;
+    const struct sample sign = {.position = s->position, .stamp = s->stamp, .sent_ts = s->time, .ts = s->time, .time = s->time, .value = value};
     struct row *row = find(t, slot, &sign);
     if (row && row->heard <= t->quiet_since) stir(t, slot);
     return row && take_routine(t, row, &sign) ? END : take(t, slot, row, sign, 0);
@@ -950,13 +950,15 @@ static inline const struct route *route_of(const struct cursor *c, int64_t at) {
         if ((route = route_of(c, one)) && route->table >= 0)        \
             for (struct table *const *t = &c->tables[route->table]; *t; t++)
 
-// Fetches what a sample needs of a slot's first row in so many tables. Returns the table after those.
+// Fetches a slot's first row in so many tables. Returns the table after those.
 static inline struct table *const *prefetch_rows(struct table *const *t, int64_t slot, int tables) {
-    for (; *t && tables--; t++) {
-        const int64_t through_newest_stretch = (*t)->trace_at + sizeof(struct stretch);  // Few samples reach beyond it.
-        prefetch_row(*t, slot, (*t)->trace_at && !(*t)->overrides ? through_newest_stretch : (*t)->stride);
-    }
+    for (; *t && tables--; t++) prefetch_row(*t, slot, (*t)->stride);
     return t;
+}
+
+// Fetches what a series' first sample needs. After a cold start, all samples are such.
+static inline void prefetch_empty_slot(const struct table *t, int64_t slot) {
+    __builtin_prefetch(&t->due[slot]), __builtin_prefetch(&t->record_of[slot]);
 }
 
 // In a big fleet a sample's route, its row's number and its row each miss the cache, and the TLB too. A prefetch
@@ -973,7 +975,10 @@ HOT void prefetch(const struct cursor *c, int64_t at) {
         const int64_t ahead = at > c->start ? BATCH : 0, more = BATCH - ahead;
         for (int64_t one = at + 3 * ahead; one < at + 4 * BATCH; one++) __builtin_prefetch(route_of(c, one));
         FOR_TABLES(c, at + 2 * ahead, BATCH + 2 * more) __builtin_prefetch(&(*t)->first[route->slot]);
-        FOR_TABLES(c, at + ahead, BATCH + more) prefetch_row(*t, route->slot, 1);
+        FOR_TABLES(c, at + ahead, BATCH + more) {
+            if ((*t)->first[route->slot]) prefetch_row(*t, route->slot, 1);
+            else prefetch_empty_slot(*t, route->slot);
+        }
     }
     if ((route = route_of(c, at + ROWS_AHEAD)) && route->table >= 0) prefetch_rows(&c->tables[route->table], route->slot, TABLES_AHEAD);
 }

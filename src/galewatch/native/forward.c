@@ -2,6 +2,7 @@
 // slots their names have now, and which instances those stand for. `evidence/frames/resolver.py` has the rules.
 
 #include "map.h"
+#include "msgpack.h"
 #include "texts.h"
 
 // Where a row's `Detail` lies among its frame's. Both are 0 if it has none.
@@ -88,6 +89,48 @@ int64_t read_keys(
     }
     index_search(searches, waiting);
     return 0;
+}
+
+// A row's key and its instance's id, as they are encoded among its frame's details.
+struct written_names {
+    const uint8_t *key, *key_end, *id, *id_end;
+};
+
+// Finds them for these positions of one frame. Returns -1 if a row has no such fields.
+int64_t find_names(
+    const uint8_t *details, const struct place *places, int64_t place_count, int64_t first_position,
+    const int64_t *positions, int64_t count, struct written_names *out
+) {
+    for (int64_t at = 0; at < count; at++) {
+        const uint64_t row = positions[at] - first_position;
+        if (row >= (uint64_t)place_count) return -1;
+        struct reader r = {details + places[row].start, details + places[row].end, false};
+        if (read_array(&r) <= INSTANCE_FIELD) return -1;
+        skip_values(&r, KEY_FIELD), out[at].key = r.at;
+        skip_values(&r, 1), out[at].key_end = r.at;
+        skip_values(&r, INSTANCE_FIELD - KEY_FIELD - 1), out[at].id = r.at;
+        skip_values(&r, 1), out[at].id_end = r.at;
+        if (r.has_failed) return -1;
+    }
+    return 0;
+}
+
+// Writes a list with the position, the key and the id of each row that has this reader's bit. Returns its size.
+int64_t write_names(
+    const struct written_names *names, const int64_t *positions, const uint64_t *readers, int64_t count, int64_t reader,
+    uint8_t *out, int64_t room
+) {
+    struct writer w = {out, room, 0};
+    int64_t own = 0;
+    for (int64_t at = 0; at < count; at++) own += readers[at] >> reader & 1;
+    put_array(&w, own);
+    for (int64_t at = 0; at < count; at++) {
+        if (!(readers[at] >> reader & 1)) continue;
+        put_array(&w, 3), put_int(&w, positions[at]);
+        put_raw(&w, names[at].key, names[at].key_end - names[at].key);
+        put_raw(&w, names[at].id, names[at].id_end - names[at].id);
+    }
+    return w.size;
 }
 
 int64_t map_find_live(const Map *map, int64_t service, int64_t id);

@@ -25,6 +25,10 @@ _read_keys = kernel(
     *(c_char_p, c_char_p, c_int64, c_int64, c_void_p, c_int64, c_char_p, c_int64, c_char_p, c_void_p),
     brief=True,
 )
+_find_names = kernel(
+    "find_names", c_char_p, c_char_p, c_int64, c_int64, c_void_p, c_int64, c_void_p, brief=True
+)
+_write_names = kernel("write_names", *[c_void_p] * 3, c_int64, c_int64, c_char_p, c_int64, brief=True)
 _find_instances = kernel("find_instances", c_void_p, c_void_p, c_int64, c_void_p, brief=True)
 _NO_NAMES = np.array([[0, NOT_GIVEN, NOT_GIVEN, NOT_GIVEN, 0]], np.int64)
 
@@ -71,6 +75,29 @@ class KeyReader:
             < 0
         ):
             raise Malformed("a frame's details cannot be read")
+
+
+class WrittenNames:
+    """Passes on the keys and the ids among frames' details, without decoding them."""
+
+    def __init__(self, positions: Integers, frames: Iterable[tuple[int, int, int, bytes, bytes]]) -> None:
+        """Each of `frames` is as for `KeyReader.read`. Together they must cover the positions in order."""
+        self._positions, self._frames = positions, list(frames)
+        self._pointers = np.zeros((len(positions), 4), np.int64)
+        for start, stop, first_position, details, places in self._frames:
+            own, found = positions[start:stop], self._pointers[start:stop]
+            rows = address(own, np.int64, 0), len(own), address(found, np.int64, 0)
+            if _find_names(details, places, len(places) // 8, first_position, *rows) < 0:
+                raise Malformed("a frame's details cannot be read")
+
+    def for_reader(self, reader: int, readers: NDArray[np.uint64]) -> bytes:
+        """Returns the MessagePack of a list with the position, the key and the id of each of its rows."""
+        count = len(self._positions)
+        columns = address(self._pointers, np.int64, 0), address(self._positions, np.int64, 0)
+        arguments = *columns, address(readers, np.uint64, count), count, reader
+        names = unfilled_bytes(None, _write_names(*arguments, None, 0))
+        _write_names(*arguments, names, len(names))
+        return names
 
 
 def instances_named(names: Integers, instances: InstanceMap) -> tuple[Integers, Integers]:

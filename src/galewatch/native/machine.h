@@ -45,7 +45,7 @@ struct rule {
     double unknown_after_s;
     double for_s, clears_for_s;  // How long a run must last, to fire and to clear.
     double window_s;  // Of a meter.
-    double late_s;  // A sample that takes longer to come is late. See `follow_lag` in fold.c.
+    double late_s;  // A sample that takes longer to come is late. See `follow_lag` and `take_sign_of_life` in fold.c.
     double silent_for_s;  // If not 0, it reads silence. See evidence/conditions/arrivals.py.
     int64_t samples, clears_samples;  // How many samples a run must have.
     int64_t out_of;  // If not 0, it fires when `samples` of the last so many are bad.

@@ -16,6 +16,8 @@ from galewatch.native.library import Integers, address, kernel
 RECENT_MAX = 4096
 NO_SLOT = -1
 _HASH_MASK, _LISTED_AT_ONCE = 2**31 - 1, 8192
+_FEW = 8
+"""For so many slots a loop is quicker than the calls into NumPy."""
 
 _find = kernel("index_find", c_void_p, c_char_p, c_int64, brief=True)
 _find_all = kernel("index_find_all", c_void_p, c_char_p, c_int64, c_void_p, brief=True)
@@ -100,8 +102,12 @@ class SlotIndex(Mapping[str, int]):
         self._count = _add_one(self.address, slot)
 
     def add_all(self, slots: "NDArray[np.integer[Any]] | array[int]") -> None:
+        if len(slots) <= _FEW:
+            for slot in slots.tolist():
+                self.add(slot)
+            return
         numbers = np.array(slots, np.int32)
-        if len(numbers) and not 0 <= 2 * int(numbers.min()) <= 2 * int(numbers.max()) < len(self._links):
+        if not 0 <= 2 * int(numbers.min()) <= 2 * int(numbers.max()) < len(self._links):
             raise IndexError("a slot is beyond the index")
         self._count = _add(self.address, address(numbers, np.int32, 0), len(numbers))
 

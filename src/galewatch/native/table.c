@@ -391,7 +391,19 @@ int64_t add_reset(
     return changed;
 }
 
-// Takes a deploy away from the series that have it. A base that has already taken it stays as it is.
+// A base cannot give back a deploy that it has taken. Without that deploy it might be firing, so it is unknown and owes
+// a healthy run, unless a whole run or the newer deploy has since given it its state.
+static void doubt_reset(struct table *t, struct row *row, int which) {
+    const struct series *series = series_of(t, row->slot);
+    struct machine *base = &row->base;
+    const bool has_run = base->state == FIRING || (base->state == CLEAR && base->dated > series->resets[which].ts);
+    const bool is_reset_anyway = !which && !base->resets_owed && !row->pod && !series->spares[1];
+    if (!t->rule.is_reset_by_deploy || has_run || is_reset_anyway) return;
+    base->state = UNKNOWN, base->dated = larger(base->dated, series->resets[which].ts);
+    if (!(row->flags & OWES)) row->flags |= OWES, t->owing[row->slot]++;
+}
+
+// Takes a deploy away from the series that have it.
 int64_t drop_reset(
     struct table *t, const int64_t *slots, int64_t count, double ts, int64_t notice, int64_t position, int64_t *out
 ) {
@@ -404,6 +416,7 @@ int64_t drop_reset(
         expand(t, slots[at]);
         FOR_ROWS(row, t, slots[at]) {
             if (row->base.resets_owed >= 2 - which) row->base.resets_owed--;
+            else doubt_reset(t, row, which);
         }
         if (which) series->resets[1] = series->resets[0], series->spares[1] = series->spares[0];
         series->resets[0] = (struct moment){0}, series->spares[0] = false;

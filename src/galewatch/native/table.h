@@ -1,4 +1,4 @@
-// The table of one condition: a row for each variant of each series. native/table.py has the same layouts.
+// The table of one condition: a row for each variant of each series. native/table_layout.py has the same layouts.
 //
 // A row keeps its last few samples in order of `ts`, so that a late one can take its place. Its `base` machine
 // has taken the samples that left this buffer. Its present state is what `replay` gives: the base, and then
@@ -559,7 +559,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     const struct series *series = series_of(t, row->slot);
     if (row->heard)  // It is not new.
         for (int place = 0; place < DEPTH; place++) trace_place(&row->base, trace_of(t, row), t, row, place);
-    t->firing[row->slot] -= row->flags & FIRES;
+    if (row->flags & FIRES) t->firing[row->slot]--;  // A new row must not wait for this memory.
     if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
     const struct machine was = row->base;
     row->base = new_machine(state, ts);

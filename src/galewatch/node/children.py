@@ -108,6 +108,11 @@ class Child:
         return self._failing is not None or self._hang_shown_until == math.inf
 
     @property
+    def is_starting(self) -> bool:
+        """A process that has ended twice in a row is not starting, but in a crash loop."""
+        return self._watch.is_starting and self._backoff.ends(time.monotonic()) < 2
+
+    @property
     def _hung(self) -> Trouble | None:
         if self._hang is None or time.monotonic() >= self._hang_shown_until:
             return None

@@ -5,12 +5,15 @@ Fresh pages are dear, so buffers that a process keeps freeing and taking again a
 
 import ctypes
 import gc
+import itertools
 import resource
 import time
 from collections import deque
 from typing import NoReturn
 
 LOOK_EVERY_S, LOOKS = 4.0, 3
+FORGET_AFTER_LOOKS = 75
+"""A buffer that comes and goes between two looks takes back its pages unseen."""
 WORTH_BYTES = 24 << 20
 CREEP_BYTES = 4 << 20
 """A peak that rose by less over those looks has passed. A working process always grows a little."""
@@ -50,11 +53,11 @@ def keep_giving_back(collects_itself: bool = False) -> None:
     libc.mallinfo2.restype = _Usage
     free, peaks = deque([0], LOOKS), deque([0], LOOKS)
     given_back = last_peak = 0  # What has been given back still counts as free.
-    while True:
+    for look in itertools.count(1):
         time.sleep(LOOK_EVERY_S)
         free.append(libc.mallinfo2().free)
         peaks.append(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
-        given_back = min(given_back, free[-1])
+        given_back = min(given_back, free[-1]) if look % FORGET_AFTER_LOOKS else 0
         is_past_a_peak = peaks[0] + CREEP_BYTES > peaks[-1] > last_peak + WORTH_BYTES
         if is_past_a_peak or min(free) - given_back > WORTH_BYTES:
             if not collects_itself:

@@ -28,6 +28,7 @@ from galewatch.node.lookout import WorkerRewindDetector
 from galewatch.node.peers import ASK_EVERY_S, PeerMachines
 from galewatch.node.role import can_be_promoted, until_role_changes
 from galewatch.node.stop_switch import StopSwitch
+from galewatch.node.vouching import keep_vouching
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
 from galewatch.trouble import Trouble
@@ -159,7 +160,8 @@ class Supervisor:
         while True:
             running = [child_group.keep_running() for child_group in self._child_groups.values()]
             lookout = [] if local_machine.machine.holds_log else [self._lookout.until_new_generation()]
-            await _first(self._execute_unless_halted(), *running, *lookout)
+            vouching = keep_vouching(local_machine, self._child_groups["replicas"])
+            await _first(self._execute_unless_halted(), vouching, *running, *lookout)
 
     async def _clear_old_files(self) -> None:
         await old_folder.clear_once_converted(self._local_machine)

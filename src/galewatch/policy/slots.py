@@ -6,8 +6,10 @@ A retired slot keeps its name, so that late events are still named and a subject
 """
 
 from array import array
+from bisect import insort
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from operator import neg
 from typing import get_args
 
 import msgspec
@@ -203,8 +205,15 @@ class SlotAllocator:
                 for name in self.catalog.names(of).take(slots):
                     del self._retired[of][name]
                 self.retired_at[of][slots] = 0
-                self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), slots]))
+                self._put_back(of, slots)
             self.catalog.blank(of, slots)
+
+    def _put_back(self, of: Subject, slots: Numbers) -> None:
+        """A slice frees a slot whenever a service returns to another, so one must not cost a sort of all."""
+        if len(slots) == 1:
+            insort(self._blank[of], slots.item(), key=neg)
+        else:
+            self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), slots]))
 
     def _blank_count(self, of: Subject) -> int:
         return self.instances.blank_count if of == "instance" else len(self._blank[of])

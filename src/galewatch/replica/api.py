@@ -2,6 +2,7 @@
 
 import msgspec
 
+from galewatch.idleness import Reading
 from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.replica.repair.divergence import BeliefView, Comparison
 from galewatch.replica.repair.exchange import Offer, SummariesWanted
@@ -66,6 +67,8 @@ class Subscription(msgspec.Struct, frozen=True):
 class Pull(msgspec.Struct, frozen=True, array_like=True):
     token: str
     after: int
+    idle: Reading | None = None
+    """The worker's own."""
 
 
 SUBSCRIBE: Method[Subscription, str | None] = Method("subscribe", Subscription, str | None)
@@ -75,5 +78,5 @@ RESUME: Method[Pull, bool] = Method("resume", Pull, bool)
 """Drops what the worker has had from another feeder. Answers whether the share goes on exactly there."""
 PULL_SHARE: Method[Pull, list[bytes]] = Method("pull_share", Pull, list[bytes])
 """The portions that it answers are gone from the share, so a worker that loses them must subscribe anew."""
-ABSORBED: Method[int, None] = Method("absorbed", int, None)
-"""Waits a moment for most of the workers that it feeds to be done with the entry of that index."""
+ABSORBED: Method[tuple[int, float], float] = Method("absorbed", tuple[int, float], float)
+"""As the gate's `BUSY_UNTIL`, for a feeder and most of the workers that it feeds."""

@@ -16,8 +16,8 @@ BEAT_EVERY_S = 0.5
 ASLEEP_S_MAX = 75.0
 """Longer than any timeout that a vital task waits out."""
 
-_BEATS, _BLOCKED_S, _CPU_S, _HAS_DEAD_TASK = range(4)
-_NAME_AT = 32
+_BEATS, _BLOCKED_S, _CPU_S, _HAS_DEAD_TASK, _HAS_STARTED = range(5)
+_NAME_AT = 40
 
 
 class Limits(NamedTuple):
@@ -53,6 +53,14 @@ class Pulse:
     @limits.setter
     def limits(self, limits: Limits) -> None:
         self._numbers[_BLOCKED_S], self._numbers[_CPU_S] = limits
+
+    @property
+    def is_starting(self) -> bool:
+        return not self._numbers[_HAS_STARTED]
+
+    @is_starting.setter
+    def is_starting(self, is_starting: bool) -> None:
+        self._numbers[_HAS_STARTED] = not is_starting
 
     @property
     def dead_task(self) -> str | None:
@@ -120,6 +128,12 @@ def beat() -> None:
     """Without waiting for a turn of the loop."""
     if _own:
         _own.beat()
+
+
+def say_starting(is_starting: bool) -> None:
+    """Until a worker says otherwise, its supervisor takes it to be starting, and tells the log."""
+    if _own:
+        _own.is_starting = is_starting
 
 
 def vital(task: asyncio.Task[Any] | None = None) -> None:

@@ -81,12 +81,18 @@ class ChildWatch:
 
     def __init__(self) -> None:
         self._silence: MissedBeats | None = None
+        self._is_watching = False
         self._start_limits = START_LIMITS
         """Until the first beat. They double if they end a start, so that a long one succeeds in the end."""
 
     @property
     def is_running(self) -> bool:
         return self._silence is None or self._silence.is_working
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether it has a child that is at work on its start."""
+        return self._is_watching and self.is_running and self._pulse.is_starting
 
     async def spawn(
         self, command: Sequence[str | Path], environment: Mapping[str, str], descriptors: Sequence[int] = ()
@@ -108,6 +114,13 @@ class ChildWatch:
         return process
 
     async def until_hung(self) -> Hang:
+        self._is_watching = True
+        try:
+            return await self._until_hung()
+        finally:
+            self._is_watching = False
+
+    async def _until_hung(self) -> Hang:
         beats = quiet_looks = 0
         while True:
             await asyncio.sleep(LOOK_EVERY_S)

@@ -17,7 +17,7 @@ from galewatch_lab.bench.producer import TICK_S, Flooder
 from galewatch_lab.bench.run import Timing
 from galewatch_lab.bench.scenarios import Plan
 from galewatch_lab.bench.usage import Peak, Usage
-from galewatch_lab.check.api import Status
+from galewatch_lab.check.api import Action, Status
 from galewatch_lab.check.record import (
     Answer,
     Batch,
@@ -135,6 +135,60 @@ class Figures(msgspec.Struct, frozen=True):
         return not (self.broken or self.decided.unscripted)
 
 
+class Unchecked(msgspec.Struct, frozen=True):
+    """What a record shows without a verdict. Nothing says that its answers were right."""
+
+    plan: Plan
+    ingested: Ingested
+    scripted: int
+    """Incidents that by the fleet's script call for an action. A rule may rightly block some."""
+    time: Spread | None
+    """For those that got their action: from when the script makes the symptom plain."""
+    time_at_peak: Spread | None
+    unscripted: int
+    cost: Cost | None
+    harness: Usage | None
+
+
+def unchecked(timing: Timing, record: Record, ingested: Ingested) -> Unchecked:
+    workload = timing.plan.workload
+    script, (intent,) = Script.of(workload), record.all(Scripted)
+    first_seen = _actions_first_seen(record)
+    seen_s: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for action, time in first_seen:
+        seen_s[action.kind, action.target].append(time - timing.start)
+    called_for = [
+        each for each in script.incidents if each.answer == "act" and each.due_s <= workload.duration_s
+    ]
+    times_s, times_at_peak_s = [], []
+    for incident in called_for:
+        taken_s = seen_s[script.action(incident.subject), script.fleet.names[incident.subject]]
+        if later_s := [time_s - incident.due_s for time_s in taken_s if time_s >= incident.start_s]:
+            times_s.append(min(later_s))
+            if any(burst.start_s <= incident.due_s <= burst.end_s for burst in workload.bursts):
+                times_at_peak_s.append(min(later_s))
+    return Unchecked(
+        timing.plan,
+        ingested,
+        len(called_for),
+        spread(times_s),
+        spread(times_at_peak_s),
+        sum(not intent.allows(action) for action, _ in first_seen),
+        _cost(timing, ingested.events, 0),
+        timing.harness.usage if timing.harness else None,
+    )
+
+
+def _actions_first_seen(record: Record) -> list[tuple[Action, float]]:
+    by_number = {
+        decision.number: (decision.action, read.returned)
+        for read in sorted(record.all(DecisionsRead), key=lambda read: -read.returned)
+        for decision in read.decisions
+        if decision.outcome == "act" and decision.action is not None
+    }
+    return list(by_number.values())
+
+
 def compute(timing: Timing, record: Record, verdict: Verdict, ingested: Ingested) -> Figures:
     start, end = timing.start, timing.start + timing.plan.workload.duration_s
     script = Script.of(timing.plan.workload)
@@ -248,15 +302,9 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
 
     (intent,) = record.all(Scripted)
     newcomers = intent.targets.difference(names)
-    acted_on = {
-        decision.number: decision.action
-        for read in record.all(DecisionsRead)
-        for decision in read.decisions
-        if decision.outcome == "act" and decision.action is not None
-    }
     stories = {names[incident.subject]: incident.story for incident in script.incidents}
     unscripted = Counter(
-        stories.get(each.target, "none") for each in acted_on.values() if not intent.allows(each)
+        stories.get(each.target, "none") for each, _ in _actions_first_seen(record) if not intent.allows(each)
     )
     right = {(need.kind, need.target) for need in verdict.needs}
     called_for = [

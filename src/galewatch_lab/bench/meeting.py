@@ -6,7 +6,8 @@ puts what it has there, and waits for the files that it needs:
     meeting/ready-N    load machine N could begin
     meeting/start      the `Start`, once all of them could
     meeting/done-N     load machine N has delivered all that it saw
-    seen/, sent/, slices/, replayed/, usage/    the parts of the record
+    seen/, sent/, clocks/, slices/, replayed/, usage/    the parts of the record
+    time               no file, but the first load machine's clock
 
 There is no authentication, so the address must be a private one.
 """
@@ -27,11 +28,13 @@ import uvloop
 from aiohttp import web
 
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch_lab.check.clocks import Offset
 from galewatch_lab.check.record import DELIVERY_S_MAX, LOOK_EVERY_S, write_whole
 
-_ROUTE = r"/{part:meeting|seen|sent|slices|replayed|usage}/{name:\w[\w.-]*}"
+_ROUTE = r"/{part:meeting|seen|sent|clocks|slices|replayed|usage}/{name:\w[\w.-]*}"
 _FILE_BYTES_MAX = 1 << 30
 _REQUEST_TIMEOUT_S = 60.0
+_CLOCK_READS = 20
 START = "meeting/start"
 
 
@@ -58,6 +61,14 @@ class Meeting(NamedTuple):
 
     def await_start(self) -> Start:
         return msgspec.json.decode(self.get(START), type=Start)
+
+    def clock_offset(self) -> Offset:
+        """Measures how far this machine's clock is ahead of the first's, by the quickest of some reads."""
+        offsets = []
+        for _ in range(_CLOCK_READS):
+            asked, told, answered = time.time(), float(self.get("time")), time.time()
+            offsets.append(Offset(*sorted([asked - told, answered - told])))
+        return min(offsets, key=lambda offset: offset.error_s)
 
     def _insist(self, method: str, name: str, content: bytes | None) -> bytes:
         request = urllib.request.Request(f"http://{self.host}:{self.port}/{name}", content, method=method)
@@ -97,8 +108,11 @@ async def _serve(record: Path, listener: socket.socket) -> None:
         write_whole(path_of(request), await request.read())
         return web.Response()
 
+    async def tell_time(_: web.Request) -> web.Response:
+        return web.Response(text=repr(time.time()))
+
     app = web.Application(client_max_size=_FILE_BYTES_MAX)
-    app.add_routes([web.get(_ROUTE, get), web.put(_ROUTE, put)])
+    app.add_routes([web.get(_ROUTE, get), web.put(_ROUTE, put), web.get("/time", tell_time)])
     await (runner := web.AppRunner(app, access_log=None)).setup()
     await web.SockSite(runner, listener).start()
     await asyncio.to_thread(sys.stdin.read)

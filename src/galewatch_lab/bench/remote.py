@@ -6,6 +6,7 @@ The first load machine also watches the cluster, plays its actuator, and ends up
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,7 @@ from galewatch_lab.bench.run import FOLLOWED_MAX, Say, Timing, read_back, send, 
 from galewatch_lab.bench.scenarios import Plan
 from galewatch_lab.bench.target_process import TargetMode, target_process
 from galewatch_lab.check.api import Inventory
+from galewatch_lab.check.clocks import Clock, Offset
 from galewatch_lab.check.observe import Observer
 from galewatch_lab.check.record import DELIVERY_S_MAX, Run, start_record, write_whole
 from galewatch_lab.check.sent import read_sets
@@ -31,8 +33,7 @@ from galewatch_lab.fleet.script import Script
 LEAD_IN_S = 3.0
 """Time for every machine to learn of the start, and for the load to connect."""
 DRAIN_S = 10.0
-CLOCK_ERROR_S = 0.05
-"""How far apart the clocks of several load machines are taken to be."""
+CLOCK_READ_EVERY_S = 5.0
 
 
 class Remote(msgspec.Struct, frozen=True):
@@ -61,7 +62,7 @@ async def run_first(plan: Plan, record: Path, remote: Remote, processes: int, sa
         raise InvalidInput(f"--avoid-members leaves no machine: all those in {remote.client} hold the log")
     inventory, target_kind = Script.of(plan.workload).fleet.inventory(), mode.kind if mode else "shadow"
     start_record(
-        record, Run(1, inventory, target_kind, names[:ZONES], CLOCK_ERROR_S * bool(others), log=plan.log)
+        record, Run(1, inventory, target_kind, names[:ZONES], log=plan.log, load_machines=remote.shard.count)
     )
     del inventory
     async with _load(plan, record, remote, processes) as load, contextlib.AsyncExitStack() as stack:
@@ -97,10 +98,30 @@ async def run_other(plan: Plan, record: Path, remote: Remote, processes: int, sa
         if start.plan != (own := _description(plan, remote)):
             raise InvalidInput(f"the first load machine runs {start.plan}, and this one {own}")
         say(f"Running {plan.scenario} for {plan.workload.end_s:g} s, from Unix time {start.time:.1f}.")
-        await send(load, start.time, f"http://{mode.host}:{mode.port}" if mode else None)
-    for path in *record.glob("seen/*.jsonl"), *record.glob("sent/*.json"):
+        offsets = await _clock_offsets_during(
+            send(load, start.time, f"http://{mode.host}:{mode.port}" if mode else None), meeting
+        )
+    seen = sorted(record.glob("seen/*.jsonl"))
+    clock = Clock(number, [path.stem for path in seen], offsets)
+    write_whole(record / f"clocks/{number}.json", msgspec.json.encode(clock))
+    for path in *seen, *record.glob("sent/*.json"), *record.glob("clocks/*"):
         await asyncio.to_thread(meeting.put, str(path.relative_to(record)), path.read_bytes())
     await asyncio.to_thread(meeting.put, f"meeting/done-{number}", b"")
+
+
+async def _clock_offsets_during(sending: Awaitable[None], meeting: Meeting) -> list[Offset]:
+    """Measures before and after, and meanwhile too, since a clock may be set and then set back."""
+    offsets = [await asyncio.to_thread(meeting.clock_offset)]
+    task = asyncio.ensure_future(sending)
+    try:
+        ended = False
+        while not ended:
+            ended = bool((await asyncio.wait([task], timeout=CLOCK_READ_EVERY_S))[0])
+            offsets.append(await asyncio.to_thread(meeting.clock_offset))
+        task.result()
+    finally:
+        task.cancel()
+    return offsets
 
 
 def replay_for_first(record: Path, meeting: Meeting, workers: int) -> None:

@@ -2,7 +2,7 @@
 
 from rich.table import Table
 
-from galewatch_lab.bench.figures import Figures, Ingested, Spread
+from galewatch_lab.bench.figures import Figures, Spread, Unchecked
 from galewatch_lab.bench.usage import Peak
 
 
@@ -72,7 +72,7 @@ def table(figures: Figures) -> Table:
     return grid
 
 
-def processes(figures: Figures) -> list[str]:
+def processes(figures: Figures | Unchecked) -> list[str]:
     """A line for each kind of process, under a heading. Short, so that the end of a log holds them all."""
     kinds: list[tuple[str, float, Peak]] = []
     if cost := figures.cost:
@@ -87,11 +87,6 @@ def processes(figures: Figures) -> list[str]:
         f"{peak.thread_share:>16.2f}{peak.waiting_share:>9.2f}{peak.rss_bytes / 1e6:>12.0f}"
         for role, cpu_s, peak in kinds
     ]
-
-
-def ingestion_line(ingested: Ingested) -> str:
-    """These figures need no verdict, so a large run can show them minutes before the rest."""
-    return f"{ingested.events_per_s:,.0f} events/s were acknowledged, at p99 in {_p99_ms(ingested.ack)} ms."
 
 
 def summary_line(figures: Figures) -> str:
@@ -144,6 +139,31 @@ def summary_line(figures: Figures) -> str:
         pairs["guilty_missed"] = f"{causes.missed.total()}/{causes.guilty.total()}"
     if figures.broken:
         pairs["broken"] = ",".join(f"{check}:{count}" for check, count in sorted(figures.broken.items()))
+    return " ".join(f"{name}={value}" for name, value in pairs.items())
+
+
+def unchecked_line(figures: Unchecked) -> str:
+    """These figures need no verdict, so a large run can show them minutes before the rest.
+
+    Times by the script have names of their own, so that nobody takes them for the checker's.
+    """
+    ingested, time, at_peak = figures.ingested, figures.time, figures.time_at_peak
+    pairs = {
+        "scenario": figures.plan.scenario,
+        "promises": "UNCHECKED",
+        "script_calls_for": figures.scripted,
+        "script_taken": time.count if time else 0,
+        "unscripted": figures.unscripted,
+        "script_p50_s": _number(time.p50 if time else None, ".3f"),
+        "script_p99_s": _number(time.p99 if time else None, ".3f"),
+        "script_peak_p99_s": _number(at_peak.p99 if at_peak else None, ".3f"),
+        "ack_p50_ms": _number(ingested.ack.p50 * 1000 if ingested.ack else None, ".1f"),
+        "ack_p99_ms": _p99_ms(ingested.ack),
+        "gap_s": _number(ingested.longest_gap_s, ".2f"),
+        "events_per_s": _number(ingested.events_per_s, ".0f"),
+        "load_late_p99_ms": _p99_ms(ingested.generator_lateness),
+        "cores": _number(figures.cost.cores if figures.cost else None, ".2f"),
+    }
     return " ".join(f"{name}={value}" for name, value in pairs.items())
 
 

@@ -12,7 +12,15 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch_lab.bench.local import LocalCluster
 from galewatch_lab.check.record import Fault, write_seen
-from galewatch_lab.fleet.workload import BURST_FACTOR, CHANGES_PER_S, ROLLOUTS, SPIKES, Burst, Workload
+from galewatch_lab.fleet.workload import (
+    BURST_FACTOR,
+    CHANGES_PER_S,
+    PATCHES_PER_LANE_S,
+    ROLLOUTS,
+    SPIKES,
+    Burst,
+    Workload,
+)
 
 REASONER = ReasonerSettings(error=0.05)
 """The one behind every reported figure."""
@@ -74,6 +82,7 @@ def make_plan(
     columns: bool = False,
     changes_per_s: float | None = None,
     changes_per_patch: int = 1,
+    patches_per_lane_s: float = PATCHES_PER_LANE_S,
     spikes: float = SPIKES,
     rollouts: float | None = None,
     named: bool = True,
@@ -114,6 +123,7 @@ def make_plan(
         bursts=bursts,
         changes_per_s=changes_per_s,
         changes_per_patch=changes_per_patch,
+        patches_per_lane_s=patches_per_lane_s,
         spikes=spikes,
         bad_text=scenario.is_hard,
         rollouts=rollouts,

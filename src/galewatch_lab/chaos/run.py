@@ -44,7 +44,7 @@ QUIRKS = {Quirk.SLOW: 0.01, Quirk.REFUSES: 0.01, Quirk.DROPS_REQUEST: 0.01, Quir
 
 
 class NoRecovery(Unavailable):
-    """The cluster did not do what a fault demands, such as be ready after it, so no more were injected."""
+    """The cluster was not ready after a fault, or gave a person no answer. The run went on."""
 
 
 @dataclass(frozen=True)
@@ -115,7 +115,11 @@ class Plan:
 
 
 async def run_local(
-    plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None], nodes: int = ZONES
+    plan: Plan,
+    kinds: Sequence[str],
+    announce: Callable[[Fault], None],
+    nodes: int = ZONES,
+    say: Callable[[str], None] = lambda _: None,
 ) -> None:
     """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
     failures: list[BaseException] = []
@@ -136,19 +140,20 @@ async def run_local(
         spare.executes = calls = target.executes
         spare.on_rollback = lambda service, version: target.on_rollback(service, version)
 
-        async def hurt(observer: Observer, start: float) -> None:
-            nemesis = Nemesis(stage, observer, [kind for kind in kinds if kind not in DISASTERS], plan.seed)
+        async def survive(what: str, work: Awaitable[None]) -> None:
             try:
-                await nemesis.run(start, plan.duration_s, plan.workload.bursts)
+                await work
             except* Unavailable as errors:
                 failures.extend(errors.exceptions)
+                say(f"The run has failed, and goes on without {what}: {_first_cause(errors)}")
+
+        async def hurt(observer: Observer, start: float) -> None:
+            nemesis = Nemesis(stage, observer, [kind for kind in kinds if kind not in DISASTERS], plan.seed)
+            await survive("faults", nemesis.run(start, plan.duration_s, plan.workload.bursts))
 
         async def destroy() -> None:
             disasters = Disasters(stage, calls, [tenant.id for tenant in inventory.tenants], plan.seed)
-            try:
-                await disasters.run([kind for kind in kinds if kind in DISASTERS])
-            except* Unavailable as errors:
-                failures.extend(errors.exceptions)
+            await survive("disasters", disasters.run([kind for kind in kinds if kind in DISASTERS]))
 
         with contextlib.closing(stage.disks), contextlib.ExitStack() as afterwards:
             async with cluster:
@@ -160,7 +165,7 @@ async def run_local(
                     nodes,
                     policy,
                 )
-                await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
+                await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt, survive)
                 if not failures and not DISASTERS.keys().isdisjoint(kinds):
                     afterwards.enter_context(_off_the_record(plan.record))
                     await destroy()
@@ -206,14 +211,20 @@ async def _record(
     pager: MockPager,
     hurt: Callable[[Observer, float], Awaitable[None]],
     edited: Callable[[Inventory], None],
+    survive: Callable[[str, Awaitable[None]], Awaitable[None]] = lambda _, work: work,
 ) -> None:
+    """`survive` runs work whose failure need not cost the record."""
     async with (
         Load(plan.workload, client, plan.record, processes=max(2, processes_needed(plan.workload))) as load,
         Observer(client, plan.record, PROBE_EVERY_S) as observer,
     ):
         start, target.on_rollback = time.time() + 1, load.roll_back
         operator = Operator(observer, inventory, plan.seed)
-        work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
+        work: list[Awaitable[None]] = [
+            load.run(start),
+            survive("requests", operator.run(start + plan.duration_s)),
+            hurt(observer, start),
+        ]
         if plan.has_runbook:
             units = runbook.Units(inventory, target.executes, plan.seed)
             work.append(units.run(client, plan.record, start, start + plan.duration_s))
@@ -227,7 +238,7 @@ async def _record(
                 plan.seed,
                 None if plan.churn or plan.rollouts else edited,
             )
-            work.append(on_call.run(start + plan.duration_s))
+            work.append(survive("orders", on_call.run(start + plan.duration_s)))
         tasks = [asyncio.ensure_future(each) for each in work]
         try:
             await asyncio.gather(*tasks)

@@ -56,7 +56,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     check_live(record, log, history, found.needs, outages, findings)
     check_misses(log, history, found.needs, answers, outages, findings)
     owed = [*found.owed, *pages_for_misses(log, found.needs)]
-    check_paged(record, log, history, owed, outages, findings)
+    check_paged(record, log, history, owed, found.episodes, outages, findings)
     return Verdict(
         violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
         broken=dict(findings.broken),

@@ -398,6 +398,10 @@ class Policy(_Declared, frozen=True):
         kind = self.kind_of(remedy) if remedy.item else None
         return kind.own_instance[0] if isinstance(kind, Narrowed) and kind.own_instance else None
 
+    def steps_before(self, name: str) -> list[str]:
+        steps = self.ladder_of(name) if name in self.actions else []
+        return steps[: steps.index(name)] if steps else []
+
     def ladder_of(self, kind: str) -> list[str]:
         """Its steps in order, or none if this kind is no step."""
         following = {each.after: name for name, each in self.actions.items() if each.after}
@@ -450,7 +454,13 @@ def less_jitter(span_s: float) -> float:
 @cache
 def share_of(share: float, count: int) -> int:
     """Rounded down, from the share as it was written: 0.15 of 20 is 3, whatever doubles make of it."""
-    return math.floor(Fraction(str(share)) * count)
+    numerator, denominator = _as_written(share)
+    return numerator * count // denominator
+
+
+@cache
+def _as_written(share: float) -> tuple[int, int]:
+    return Fraction(str(share)).as_integer_ratio()
 
 
 def _rising(signal: str, fires: float, clears: float, reset_by_deploy: bool = False) -> Condition:

@@ -5,6 +5,7 @@ A record is a folder:
     run.json              the `Run`: format version, inventory, policy, kind of target
     seen/WRITER.jsonl     observations, one a line, in any order; one file for each writing process
     log/FIRST.jsonl.zst   the whole log as `/v1/log` gave it at the end, a page a file
+    clocks/NUMBER.json    the clock of each load machine but the first, as `clocks.py` describes
 
 If the log is too large for that, `log` has only its outline, with no events. `sample` then has some whole
 pages, and `sent` has the evidence, as `sent.py` describes.
@@ -26,6 +27,7 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch_lab.check.api import (
@@ -39,6 +41,7 @@ from galewatch_lab.check.api import (
     Patch,
     Status,
 )
+from galewatch_lab.check.clocks import Clock, error_between
 from galewatch_lab.check.compaction import compact
 from galewatch_lab.check.policy import REFERENCE, Policy
 
@@ -52,14 +55,13 @@ class Run(msgspec.Struct, frozen=True):
     inventory: Inventory
     target: Literal["settles", "cannot_settle", "shadow"]
     log_machines: list[str]
-    clock_error_s: float = 0.0
-    """How far apart the clocks of the recording hosts may be. Zero when there is only one."""
     pager: bool = False
     """Whether the cluster's pages were recorded."""
     policy: Policy = REFERENCE
     """The one that the cluster began with."""
     log: Literal["whole", "outline", "slice"] = "whole"
     """What the record's pages hold: every entry, all but the events, or only what bears on some subjects."""
+    load_machines: int = 1
 
 
 class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -271,7 +273,7 @@ class Telemetry(msgspec.Struct, frozen=True, tag="telemetry"):
     def policy_for(self, labels: Mapping[str, str], policy: Policy) -> Policy:
         """Returns the policy as it applies to one series. A discovered interval outranks a declared one."""
         discovered_s = self.intervals_s.get(labels.get("job", ""))
-        return msgspec.structs.replace(policy, scrape_interval_s=discovered_s) if discovered_s else policy
+        return replace(policy, scrape_interval_s=discovered_s) if discovered_s else policy
 
 
 class Restore(msgspec.Struct, frozen=True, tag="restore"):
@@ -350,6 +352,12 @@ class Record:
     log: Iterable[Page]
     sample: Sequence[Page] = ()
     folder: Path | None = None
+    clocks: Sequence[Clock] = ()
+
+    @cached_property
+    def clock_error_s(self) -> float:
+        """How far apart the times of two load machines may be. Zero when there is only one."""
+        return error_between(self.clocks, self.run.load_machines)
 
     def all(self, kind: type[Kind]) -> list[Kind]:
         return list(self._by_kind[kind])
@@ -366,16 +374,17 @@ class Record:
     def load(cls, folder: Path) -> "Record":
         run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
         compact(run.inventory)
-        seen = list(load_observations(sorted(folder.glob("seen/*.jsonl"))))
+        clocks = [_load(path, msgspec.json.Decoder(Clock).decode) for path in sorted(folder.glob("clocks/*"))]
+        seen = list(load_observations(sorted(folder.glob("seen/*.jsonl")), clocks))
         log, sample = (sorted(folder.glob(f"{part}/*.jsonl.zst")) for part in ("log", "sample"))
-        return cls(run, seen, log, sample, folder)
+        return cls(run, seen, log, sample, folder, clocks)
 
 
 def load_faults(path: Path) -> list[Fault]:
     return _load(path, msgspec.json.Decoder(Fault).decode_lines)
 
 
-def load_observations(paths: list[Path]) -> Iterator[Observation]:
+def load_observations(paths: list[Path], clocks: Sequence[Clock] = ()) -> Iterator[Observation]:
     """Equal decisions become one object, since a long run reads each of them dozens of times."""
     decode = msgspec.json.Decoder(Observation).decode_lines
     forms: dict[int, list[Decision]] = defaultdict(list)
@@ -387,14 +396,21 @@ def load_observations(paths: list[Path]) -> Iterator[Observation]:
         forms[decision.number].append(decision)
         return decision
 
+    ahead_s = {writer: clock.offset.middle_s for clock in clocks for writer in clock.writers}
     for path in paths:
+        by_s = -ahead_s.get(path.stem, 0)
         with _reading(path), path.open("rb") as lines:
             for seen in chain.from_iterable(map(decode, lines)):
                 if isinstance(seen, DecisionsRead):
                     seen.decisions[:] = map(shared, seen.decisions)
                 elif isinstance(seen, Patched):
                     compact(seen.patch)
-                yield seen
+                yield _moved(seen, by_s) if by_s and isinstance(seen, Batch | Patched) else seen
+
+
+def _moved(sent: Batch | Patched, by_s: float) -> Batch | Patched:
+    answers = [replace(a, invoked=a.invoked + by_s, returned=a.returned + by_s) for a in sent.answers]
+    return replace(sent, scheduled=sent.scheduled + by_s, answers=answers)
 
 
 def _load(path: Path, decode: Callable[[bytes], Loaded]) -> Loaded:

@@ -35,7 +35,7 @@ from galewatch_lab.check.report import render
 from galewatch_lab.check.verdict import Verdict
 from galewatch_lab.cli.check import CORES, WORKERS, last_verdict
 from galewatch_lab.fleet.inventory import Fleet
-from galewatch_lab.fleet.workload import BURST_FACTOR, ROLLOUTS, SPIKES, SPIKES_MAX
+from galewatch_lab.fleet.workload import BURST_FACTOR, PATCHES_PER_LANE_S, ROLLOUTS, SPIKES, SPIKES_MAX
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
@@ -101,6 +101,9 @@ def bench(
     ] = False,
     churn: Churn = None,
     churn_batch: Annotated[int, Option(min=1, max=10_000, help="Changes in each PATCH.")] = 1,
+    churn_pace: Annotated[
+        float, Option(min=0.1, help="Patches a second from each sender, which awaits each answer.")
+    ] = PATCHES_PER_LANE_S,
     processes: Annotated[int | None, Option(min=1, max=64, help="Load processes. Default: by rate.")] = None,
     columns: Annotated[bool, Option("--columns", help="Flood with columns, from the Python client.")] = False,
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
@@ -170,6 +173,7 @@ def bench(
         storms=storms,
         changes_per_s=churn,
         changes_per_patch=churn_batch,
+        patches_per_lane_s=churn_pace,
         columns=columns,
         spikes=spikes,
         rollouts=rollouts,
@@ -254,9 +258,17 @@ def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figur
     timing, loaded = Timing.load(record), Record.load(record)
     end = timing.start + timing.plan.workload.duration_s
     ingested = figures.ingestion(loaded.all(Batch), timing.start, end)
-    _say(f"{report.ingestion_line(ingested)} Checking every answer.")
+    for clock in loaded.clocks:
+        _say(str(clock))
+    shown = figures.unchecked(timing, loaded, ingested)
+    _say(f"{report.unchecked_line(shown)}\nChecking every answer.")
     with interrupted_after(patience_s(timing.plan.workload, timing.plan.flood_per_s), "checking"):
-        verdict = (program and _verdict_of(program, record)) or last_verdict(loaded)
+        try:
+            verdict = (program and _verdict_of(program, record)) or last_verdict(loaded)
+        except InvalidInput:
+            print("The checker refuses this record, so these figures are UNCHECKED.")
+            print(*report.processes(shown), report.unchecked_line(shown), sep="\n", flush=True)
+            raise
         return verdict, figures.compute(timing, loaded, verdict, ingested)
 
 

@@ -1,6 +1,7 @@
 """`galewatch chaos`."""
 
 import time
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -78,9 +79,9 @@ def chaos(
     names = [] if orders and not churn else list(NAMES)  # A new inventory would drop the hosts that it adds.
     kinds = fault or [*INJECTORS, *names, *list(CHANGES) * changes, *[*REPAIRS, *DISASTERS] * repairs]
     try:
-        run_until_signalled(run_local(plan, kinds, _announce, nodes))
+        run_until_signalled(run_local(plan, kinds, _announce, nodes, partial(typer.echo, err=True)))
     except NoRecovery as error:
-        typer.echo(f"The cluster failed, so no more faults were injected: {error}", err=True)
+        typer.echo(f"The cluster failed, so part of the run was left out: {error}", err=True)
         conclude(judge(Record.load(record), WORKERS), as_json)
         raise typer.Exit(1) from None
     conclude(judge(Record.load(record), WORKERS), as_json)

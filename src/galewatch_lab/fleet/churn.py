@@ -29,8 +29,6 @@ from galewatch_lab.fleet.script import FIRST_SAMPLE_AFTER_S, Script
 from galewatch_lab.fleet.series import QUIET_PERIOD_S, Signal
 from galewatch_lab.fleet.workload import Ints
 
-CHANGES_PER_LANE_S = 4
-"""A lane waits for each answer, so it must be slow enough that a change seldom waits for the one before."""
 JOINING_SHARE = 0.05
 """As many leave."""
 JOINING: dict[Target, float] = {"service": 0.6, "host": 0.3, "tenant": 0.1}
@@ -185,7 +183,7 @@ class Churn:
 
     def _add_changes(self) -> None:
         script, workload = self._script, self._script.workload
-        count = math.ceil(workload.changes_per_s / workload.changes_per_patch / CHANGES_PER_LANE_S)
+        count = math.ceil(workload.changes_per_s / workload.changes_per_patch / workload.patches_per_lane_s)
         count = min(count, len(script.fleet.services) - len(self._fixed))
         rollouts: dict[int, list[tuple[float, int, int]]] = defaultdict(list)
         for incident in script.incidents:

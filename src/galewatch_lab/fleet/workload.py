@@ -12,6 +12,7 @@ Ints = NDArray[np.int64]
 EVENTS_PER_S = 60_000
 INCIDENTS_PER_S = 10
 CHANGES_PER_S = 100
+PATCHES_PER_LANE_S = 4.0
 ROLLOUTS = 0.25
 BURST_FACTOR = 10.0
 SPIKES, SPIKES_MAX = 0.01, 0.35
@@ -51,6 +52,8 @@ class Workload(msgspec.Struct, frozen=True):
     changes_per_s: float = 0.0
     """To the inventory. `churn.py` says what they are."""
     changes_per_patch: int = 1
+    patches_per_lane_s: float = PATCHES_PER_LANE_S
+    """A lane waits for each answer, so it falls behind its schedule if answers take longer than its gap."""
     spikes: float = SPIKES
     """The share of healthy samples that are past their firing threshold. `noise.py` has the rest."""
     bad_text: bool = False

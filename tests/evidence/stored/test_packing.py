@@ -9,7 +9,8 @@ from galewatch.errors import Malformed
 from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.layouts import SERIES, row_type
 from galewatch.native.packing import SERIES_PLAN, pack, packed_bytes_max, plan_for_rows, unpack
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 
 ROWS = row_type(4), row_type(60, counts_bad=True, has_choice=True), row_type(4, marks=10, has_trace=False)
 PLANS = [(SERIES, SERIES_PLAN), *((one, plan_for_rows(one, samples)) for one in ROWS for samples in (3, 500))]

@@ -2,7 +2,6 @@
 
 from galewatch.gate.decider import plans
 from galewatch.gate.exchange import Ask
-from galewatch.gate.transport import COMMONS
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -15,7 +14,7 @@ def test_a_rule_sees_a_service_that_has_come_to_a_host_since_it_last_asked():
         """Asks the commons that has been running, and no new one."""
         proposer = rig.gate.decider.proposer
         proposer.ask(Ask(Need("drain_host", "new")))
-        (rulings,) = rig.gate.parts[COMMONS].commons.rule([proposer.take_proposal(rig.head)], 1)
+        (rulings,) = rig.gate.commons.commons.rule([proposer.take_proposal(rig.head)], 1)
         return proposer.read(rulings)[0]
 
     assert ruling().block is None

@@ -4,6 +4,7 @@ import random
 from array import array
 from types import SimpleNamespace
 
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.gate.commons.commons import Commons
@@ -200,7 +201,9 @@ class Walk:
         elif choice < 0.42 and host in self.targets["host"]:
             self.silent = {host} - self.silent
             for layout in self.layouts:
-                layout.commons.hear_silent_hosts(self.silent)
+                is_silent = np.zeros(max(self.summary.fleet.targets["host"].values()) + 1, bool)
+                is_silent[[self.summary.fleet.targets["host"][name] for name in self.silent]] = True
+                layout.commons.hear_silent_hosts(is_silent)
         elif busy := sorted(key for key, state in self.states.items() if not state.is_blank):
             action = self.states[key := draw.choice(busy)].unfinished
             self.put(

@@ -13,7 +13,6 @@ from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.gate import Gate
-from galewatch.gate.transport import COMMONS
 from galewatch.gateway.backend import founding
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy import world as worlds
@@ -81,7 +80,7 @@ def test_pieces_make_the_same_fleet_in_every_layout_though_they_repeat_and_gates
             owners_of(whole.world),
         )
         assert gate.memory.controls.modes == whole.memory.controls.modes
-        assert_agrees(gate.parts[COMMONS].summary.fleet, gate.world)
+        assert_agrees(gate.commons.summary.fleet, gate.world)
 
 
 def test_a_member_with_another_file_cannot_mix_it_in(monkeypatch):

@@ -11,7 +11,6 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.commons.scope_check import check_scope
 from galewatch.gate.state.scopes import surely_in_scope
-from galewatch.gate.transport import COMMONS
 from galewatch.policy.source_labels import OTHER_VALUE_PREFIX
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
@@ -128,7 +127,7 @@ def test_a_new_type_of_order_is_closed_to_scoped_tokens(rig):
         target: str
 
     with pytest.raises(Refusal, match="limited to team=pay"):
-        check_scope(Novel("h1", **ADA), rig.gate.parts[COMMONS].summary)
+        check_scope(Novel("h1", **ADA), rig.gate.commons.summary)
     assert "scope" in set.intersection(
         *(set(order.__struct_fields__) for order in get_args(records.AnyOrder))
     )

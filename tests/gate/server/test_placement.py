@@ -27,20 +27,20 @@ def shard_counts(places):
 
 
 @pytest.mark.parametrize(
-    ("times", "machines", "home", "shards", "workers"),
+    ("times", "machines", "shards", "workers"),
     [
-        (10, 3, "n0", [3, 2], 4),
-        (30, 3, "n0", [3, 2], 5),
-        (30, 5, "n1", [0, 4, 4, 4], 5),
-        (100, 5, "n1", [2, 7, 7, 6], 5),
-        (100, 8, "n1", [0, 4, 4, 4, 4, 3, 3], 4),
+        (10, 3, [3, 2], 4),
+        (30, 3, [2, 2], 5),
+        (30, 5, [3, 3, 3, 3], 5),
+        (100, 5, [6, 6, 5, 5], 5),
+        (100, 8, [4, 3, 3, 3, 3, 3, 3], 4),
     ],
 )
-def test_the_layouts_on_machines_of_eight_cores(times, machines, home, shards, workers):
+def test_the_layouts_on_machines_of_eight_cores(times, machines, shards, workers):
     zone = zone_of(times * NORTHGALE, *[8] * machines)
     chosen = sizing.choose(zone.series, 0, 8, True, zone.other_cores)
     places = placement.place(Layout(chosen.shards, chosen.deciders), zone)
-    assert places[COMMONS].name == home
+    assert chosen.deciders == 3 and places[COMMONS] == zone.member
     assert [shard_counts(places)[f"n{number}"] for number in range(1, machines)] == shards
     assert sizing.choose(zone.series, 1 / (machines - 1), 8, False).workers == workers
 

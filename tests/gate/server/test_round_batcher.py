@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.api import CaseQuestion
-from galewatch.gate.server.round_batcher import RoundBatcher
+from galewatch.gate.server.round_batcher import PATCHES_FOR_A_PASS, RoundBatcher
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need
 
@@ -42,6 +42,11 @@ class Rounds:
 def test_routine_rounds_go_two_to_a_pass():
     rounds = Rounds()
     assert [rounds.is_folded(REPORT, PATCH, RESULT) for _ in range(6)] == [False, True] * 3
+
+
+def test_a_round_with_many_patches_has_a_pass_of_its_own():
+    rounds = Rounds()
+    assert all(rounds.is_folded(*[PATCH] * PATCHES_FOR_A_PASS) for _ in range(4))
 
 
 def test_nothing_waits_under_a_light_load():

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import selectors
+from bisect import bisect_right
 from collections import Counter
 from types import SimpleNamespace
 from unittest import mock
@@ -10,6 +11,7 @@ from unittest import mock
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.intake import departures, intake, progress
+from galewatch.idleness import RECENT_S
 from galewatch.log.entries import Appended, BatchStored, Head
 from galewatch.replica.api import ABSORBED
 from tests.gateway.intake.test_shares import StuckGates, store
@@ -47,6 +49,8 @@ class Cluster(StuckGates):
     """
 
     only_workers_lag = False
+    pauses_are_work = True
+    """As a collection of garbage is. A stage that is stopped while it waits counts the pause as idle."""
     round_trip_s = 0.0
     """What each call to a gate or a feeder takes, even if the entry was folded long ago."""
 
@@ -55,6 +59,8 @@ class Cluster(StuckGates):
         self.clock, self.capacity, self.pause = SkippingSelector(), capacity, pause
         self.gateways, self.series, self.transit_s = gateways, series, transit_s
         self.done_at, self.position, self.calls = 0.0, 0, Counter()
+        self.rests = [(-60.0, 0.0, 60.0)]
+        """The start and the end of each time that the gates were idle, and the total by its end."""
         self.lags, self.taken, self.refused, self.waits = [], Counter(), [], []
 
     def fold_s(self, count):
@@ -65,9 +71,23 @@ class Cluster(StuckGates):
         return self.pause[1] if self.pause[0] <= start < self.pause[1] else start
 
     async def _append(self, kind, payload, batches, **_):
+        self.rest_until(self.clock.now if self.pauses_are_work else self.start_of_next_fold())
         self.done_at = self.start_of_next_fold() + sum(self.fold_s(batch.count) for batch in batches)
         self.lags.append((self.clock.now, self.done_at + self.transit_s - self.clock.now))
         return Appended(self.done_at, self.verdicts(batches))
+
+    def rest_until(self, end):
+        if end > self.done_at:
+            self.rests.append((self.done_at, end, self.rests[-1][2] + end - self.done_at))
+
+    def idle_s_by(self, time):
+        _, end, total_s = self.rests[max(0, bisect_right(self.rests, (time,)) - 1)]
+        return total_s - max(0, end - time) + max(0, time - self.done_at)
+
+    def busy_share(self, span_s):
+        now = self.clock.now
+        spans_s = RECENT_S, min(30, max(span_s, RECENT_S))
+        return max(1 - (self.idle_s_by(now) - self.idle_s_by(now - each)) / each for each in spans_s)
 
     def verdicts(self, batches):
         self.position += sum(batch.count for batch in batches)
@@ -76,18 +96,19 @@ class Cluster(StuckGates):
     async def _barrier(self):
         return Head(self.start_of_next_fold(), self.position)
 
-    async def _call(self, zone, method, index, timeout_s):
+    async def _call(self, zone, method, entry, timeout_s):
         self.calls[zone] += 1
         if self.round_trip_s:
             await asyncio.sleep(self.round_trip_s)
         if method is api.STATUS:
             return api.GateStatus()
-        if method is ABSORBED or not self.only_workers_lag:
-            wait_s = index + self.transit_s - self.clock.now
-            await asyncio.sleep(min(api.WAIT_S, wait_s))
-            if wait_s > api.WAIT_S:
-                raise Unavailable(api.BEHIND)
-        return None
+        if self.only_workers_lag and method is not ABSORBED:
+            return 0.0
+        index, age_s = entry
+        await asyncio.sleep(min(api.WAIT_S, wait_s := max(0, index + self.transit_s - self.clock.now)))
+        if wait_s > api.WAIT_S:
+            raise Unavailable(api.BEHIND)
+        return self.busy_share(age_s + wait_s)
 
     def new_gateway(self, number):
         """Those after the first five ask the gateway of their zone's member."""

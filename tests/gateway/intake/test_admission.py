@@ -81,9 +81,7 @@ def test_sixty_gateways_ask_the_gates_no_more_often_than_the_five_members_can():
 
 def test_a_delay_that_is_no_queue_does_not_close_the_window():
     cluster = Cluster(7.2e6, gateways=6, series=SERIES_AT_TEN_TIMES, transit_s=1.2)
-    cluster.run([(50_000, 20, 40)] * 6)
-    frames_in = [sum(since <= time < since + 10 for time, _ in cluster.lags) for since in (10, 30)]
-    assert frames_in[1] > 2 * frames_in[0] > 0
+    assert not cluster.run([(50_000, 20, 20)] * 6).refused
 
 
 def test_workers_that_are_slower_than_their_gates_and_feeders_set_the_limit():
@@ -105,6 +103,42 @@ def test_senders_share_an_overload_by_their_work_and_not_by_how_often_they_ask()
 def test_a_sender_of_large_batches_is_not_shut_out_by_smaller_ones():
     cluster = Cluster(100_000, gateways=1).run([(200_000, 0.5, END_S), *[(5000, 20, END_S)] * 3])
     assert min(cluster.taken.values()) > 0.1 * cluster.taken.total()
+
+
+class Roaming(Cluster):
+    """Sender 0 comes as a stranger each time, as one does that tries another gateway after each refusal."""
+
+    async def _send(self, gateway, sender, size):
+        await super()._send(gateway, sender or (0, self.clock.now), size)
+
+
+def test_a_backlog_that_is_larger_than_its_senders_share_of_a_wait_is_not_shut_out():
+    cluster = Roaming(30_000, gateways=1).run([(20_000, 0.6, END_S, 15), *[(1500, 4, END_S)] * 10])
+    taken = sum(count for sender, count in cluster.taken.items() if isinstance(sender, tuple))
+    assert taken > 0.5 * cluster.taken.total() / 11
+
+
+def test_a_body_waits_unparsed_and_is_then_charged_what_it_costs():
+    async def scene():
+        cluster.running = []
+        gateway = cluster.new_gateway(0)
+        assert await gateway.turn_to_parse("first", pytest.fail) is None
+        await store(gateway, "first", 290_000)
+        await store(gateway, "first", 10_000)
+        assert await gateway.turn_to_parse("small", lambda: 10) is None
+        with pytest.raises(Unavailable, match="overloaded"):
+            await gateway.turn_to_parse("flood", lambda: 400_000)
+        await asyncio.sleep(cluster.done_at - cluster.clock.now - 0.5)
+        waits = [gateway.turn_to_parse(sender, lambda: 60_000) for sender in ("gone", "flood")]
+        unused, turn = await asyncio.gather(*waits)
+        await store(gateway, "flood", 70_000, turn=turn)
+        gateway.give_back(unused)
+        gateway.give_back(turn)
+        fold_window = gateway.admission.window
+        assert fold_window._admitted == fold_window._stored == 370_000
+
+    cluster = Cluster(150_000, gateways=1)
+    on_virtual_time(cluster.clock, scene())
 
 
 def test_refusals_end_with_the_overload():
@@ -191,17 +225,18 @@ def test_a_patch_waits_for_the_same_window_and_is_refused_before_it_is_stored():
     assert backend.gates.append.await_count == 2
 
 
-def test_a_feeder_says_when_most_of_its_workers_have_come_back_for_more(monkeypatch):
+def test_a_feeder_says_when_most_of_its_workers_have_come_back_for_more_and_how_busy_they_were(monkeypatch):
     async def scene():
         feeder = Feeder(None, None)
         feeder._by_token = {token: mock.Mock(index=9) for token in ("a", "b", "c", "still loading")}
         for token in "abc":
-            await feeder._pull(api.Pull(token, 1))
-        for token in "ab":
+            await feeder._pull(api.Pull(token, 1, (0, 0)))
+        for token, idle_s in ("a", 0.9), ("b", 0.6):
             with pytest.raises(Unavailable, match="catching up"):
-                await feeder._await_workers(5)
-            await feeder._pull(api.Pull(token, 5))
-        await feeder._await_workers(5)
+                await feeder._await_workers((5, 0))
+            await feeder._pull(api.Pull(token, 5, (1, idle_s)))
+        feeder._idle = mock.Mock(busy_share=lambda _: 0.2)
+        assert await feeder._await_workers((5, 0)) == pytest.approx(0.4)
 
     monkeypatch.setattr("galewatch.gate.api.WAIT_S", 0.001)
     asyncio.run(scene())
@@ -222,7 +257,7 @@ def overloaded():
     """It is 2 s, and the gates have folded one of two probes."""
     core = Admission()
     assert all(stored(core, 100_000, now) for now in (0, 0))
-    core.observe(0, 2)
+    core.observe(0, 1.0, 2)
     for _ in range(3):
         core.window.offer(100_000, 2)
     assert core.window.is_overloaded
@@ -250,7 +285,7 @@ def test_two_long_folds_with_a_rest_between_them_are_no_overload():
     core = Admission()
     for sent_at, folded_at in (0, 3), (20, 24):
         assert stored(core, 1000, sent_at)
-        core.observe(0, folded_at)
+        core.observe(0, 1.0, folded_at)
     assert stored(core, 1000, 24) and not core.window.is_overloaded
 
 
@@ -262,7 +297,7 @@ def test_an_overload_outlasts_one_long_pass_but_not_gates_that_hang():
 
 def test_decisions_that_are_owed_take_room_in_an_overload():
     def room(decisions_owed):
-        (core := overloaded()).observe(decisions_owed, 2.1)
+        (core := overloaded()).observe(decisions_owed, 1.0, 2.1)
         return sum(core.window.has_room(1000, 6) and not core.window.admit(1000, 6, True) for _ in range(999))
 
     assert room(0) > room(10) > room(10_000) > 0
@@ -294,7 +329,7 @@ def test_whatever_the_gates_do_every_request_is_settled_once_in_time_and_in_its_
         waiting.add(ticket)
         settled = [] if ticket.is_waiting else [ticket]
         if core.window.probes and draw.random() < fold_chance:
-            core.observe(draw.randrange(100), now)
+            core.observe(draw.randrange(100), 1.0, now)
         for ticket in settled + core.settle(now):
             waiting.remove(ticket)
             if not ticket.refusal:

@@ -10,12 +10,12 @@ from tests.gateway.intake.model import SkippingSelector, on_virtual_time
 from tests.gateway.intake.test_shares import StuckGates
 
 
-def waits_and_naps(gateways, is_hurried=False):
+def waits_and_naps(gateways, is_hurried=False, is_patch=False):
     async def wait(since):
         await asyncio.sleep(since)
         if is_hurried:
             grid.stay_awake()
-        await grid.next()
+        await (grid.before_the_next_nap() if is_patch else grid.next())
         return clock.now - since
 
     async def scene():
@@ -38,6 +38,11 @@ def test_sixty_gateways_nap_for_most_of_the_time_and_no_request_misses_a_departu
     waits, naps = waits_and_naps(60)
     assert sum(naps) > 0.6 and max(naps) <= departures.NAP_S_MAX
     assert max(waits) < 0.055 + 0.002
+
+
+@pytest.mark.parametrize("is_hurried", [False, True])
+def test_a_patch_waits_for_one_nap_at_most(is_hurried):
+    assert max(waits_and_naps(60, is_hurried, is_patch=True)[0]) < departures.NAP_S_MAX + 0.002
 
 
 @pytest.mark.parametrize(("gateways", "is_hurried", "longest_s"), [(5, False, 0.002), (60, True, 0.057)])

@@ -52,10 +52,12 @@ LAST = [
 
 
 @asynccontextmanager
-async def serving(contexts, is_express=True):
+async def serving(contexts, is_express=True, meanwhile=None):
     async def handle(request):
         body = await bodies.read_body(request, 1 << 20)
         taken.append(bodies.WHOLE in request)
+        if meanwhile:
+            await meanwhile(request)
         seen = request.path, dict(request.query), request.headers.get("X"), request.remote, hash(body)
         return web.Response(text=repr(seen))
 
@@ -99,6 +101,24 @@ def test_a_request_whose_framing_is_unusual_is_the_servers(sent):
             writer.write(sent)
             await reader.read()
             assert not any(taken)
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("is_express", [True, False])
+def test_a_route_sees_that_its_sender_has_gone(tls, is_express):  # noqa: F811
+    async def scenario():
+        async def hang_up(request):
+            assert request.transport is not None
+            writer.close()
+            while request.transport is not None:
+                await asyncio.sleep(0.01)
+            has_gone.set()
+
+        has_gone = asyncio.Event()
+        async with serving(tls, is_express, hang_up) as (_, writer, *_):
+            writer.write(post())
+            await has_gone.wait()
 
     uvloop.run(scenario())
 

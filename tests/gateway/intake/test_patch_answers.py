@@ -1,13 +1,19 @@
 """Patches share calls to the gate, and each still gets its own answer."""
 
 import asyncio
+from collections import namedtuple
+from unittest import mock
 
 import pytest
 
 from galewatch.errors import Unavailable
+from galewatch.gate import client
 from galewatch.gate.api import Lookup
+from galewatch.gate.client import GateClient
 from galewatch.gate.patch_answers import PatchAnswerStream
 from galewatch.gate.state.memory import OrderAnswer
+
+Member = namedtuple("Member", "name")
 
 
 def stream(gates=("sound",)):
@@ -39,9 +45,9 @@ def test_patches_share_a_call_and_none_waits_for_a_later_patch_or_is_answered_un
             (8, OrderAnswer(position=9)),
         ]
         reply.set_result((7, runs))
-        assert (asked, (await waits[5]).position, (await waits[7]).error) == ((5, 5, 9), 5, "conflict")
+        assert (asked, (await waits[5]).position, (await waits[7]).error) == (Lookup(5, 5), 5, "conflict")
         asked, reply = await calls.get()
-        assert asked == (8, 8, 9) and calls.empty() and not waits[9].done()
+        assert asked == Lookup(8, 8) and calls.empty() and not waits[9].done()
 
     asyncio.run(scenario())
 
@@ -54,7 +60,7 @@ def test_each_patch_has_its_own_patience():
         assert await hasty is None
         asked, reply = await calls.get()
         reply.set_result((2, [(2, OrderAnswer(position=2))]))
-        assert (asked, (await patient).position) == ((2, 2, 2), 2)
+        assert (asked, (await patient).position) == (Lookup(2, 2), 2)
 
     asyncio.run(scenario())
 
@@ -86,3 +92,23 @@ def test_no_other_gate_is_asked_while_the_nearest_is_prompt(monkeypatch):
     monkeypatch.setattr("galewatch.gate.patch_answers.SECOND_GATE_AFTER_S", 3600)
     asyncio.run(scenario())
     assert asked == ["near", "near"]
+
+
+def test_the_nearest_of_the_gates_that_marked_last_is_asked_first():
+    async def ask(method, gate, first):
+        asked.append(gate.name)
+        return (first.index, [(first.number, OrderAnswer(position=first.number))]), ["n4", "n3"]
+
+    async def scenario():
+        with (
+            mock.patch.object(GateClient, "_nearest_first", return_value=members),
+            mock.patch.object(client, "roster"),
+        ):
+            gates = GateClient(None, None)
+        gates._try = ask
+        for index in 1, 2:
+            await gates._patch_answers.wait_for(Lookup(index, index), 3600)
+
+    asked, members = [], [Member(f"n{number}") for number in range(1, 6)]
+    asyncio.run(scenario())
+    assert asked == ["n1", "n3"]

@@ -30,9 +30,11 @@ def test_a_slow_way_to_the_gates_and_their_pauses_cost_a_storm_no_throughput(gat
     assert sum(cluster.taken[gateways + number] for number in range(gateways)) > 0.95 * 6e6 * 20
 
 
-@pytest.mark.parametrize("falters_at", [51, 53])
-def test_ordinary_load_is_taken_by_gates_that_falter_while_they_catch_up(falters_at):
+@pytest.mark.parametrize("falters_at", [50.1, 51, 53])
+@pytest.mark.parametrize("pauses_are_work", [True, False])
+def test_ordinary_load_is_taken_by_gates_that_falter_while_they_catch_up(falters_at, pauses_are_work):
     (cluster := Pausing(600_000)).pauses = [(10, 50), (falters_at, falters_at + 1.5)]
+    cluster.pauses_are_work = pauses_are_work
     assert not cluster.run([(1200, 10, 70)] * 5).refused
 
 
@@ -42,12 +44,10 @@ def test_a_storm_is_refused_by_gates_that_falter_while_they_catch_up():
     assert 5 in {sender for _, sender in cluster.refused}
 
 
-def overload_with_a_pause():
-    return Cluster(42_000, pause=(20, 22)).run([(3000, 1, END_S)] * 50)
-
-
-def test_an_overload_has_fresh_votes_again_after_a_pause():
-    assert overload_with_a_pause().worst_lag(35) < LAG_S_MAX
+@pytest.mark.parametrize("pauses_are_work", [True, False])
+def test_an_overload_has_fresh_votes_as_soon_as_the_gates_have_caught_up_with_a_pause(pauses_are_work):
+    (cluster := Cluster(42_000, pause=(20, 22))).pauses_are_work = pauses_are_work
+    assert cluster.run([(3000, 1, END_S)] * 50).worst_lag(26) < LAG_S_MAX
 
 
 @pytest.mark.parametrize(("size", "per_s"), [(2500, 1), (10_000, 0.25)])

@@ -22,16 +22,16 @@ class Zones(StuckGates):
         super().__init__()
         self.clock, self.delays_s, self.calls = SkippingSelector(), delays_s, Counter()
 
-    async def _call(self, zone, method, index, timeout_s):
+    async def _call(self, zone, method, entry, timeout_s):
         self.calls[zone] += 1
         if self.delays_s[zone] is DOWN:
             raise NotSent("refused")
         if method is api.STATUS:
             return api.GateStatus(open_slots=7)
-        await asyncio.sleep(min(timeout_s, wait_s := index + self.delays_s[zone] - self.clock.now))
+        await asyncio.sleep(min(timeout_s, wait_s := entry[0] + self.delays_s[zone] - self.clock.now))
         if wait_s > timeout_s:
             raise NotSent("it has not greeted")
-        return None
+        return 1.0
 
     def probe(self, count, then=()):
         """Returns each probe's delay, and the decisions owed. After the first, the delays are `then`."""

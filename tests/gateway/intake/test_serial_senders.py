@@ -51,6 +51,13 @@ def test_a_sender_is_not_hurried_while_something_else_makes_its_answers_slow(wor
     assert sum(send() for _ in range(100)) > 80
 
 
+def test_a_large_clusters_gateway_seldom_hurries_in_vain():
+    clock, serial_senders, send = sending()
+    serial_senders.resize(45)
+    hurried = sum(send(sender, work_s=0.1) for sender in range(50) for _ in range(5))
+    assert 0 < hurried < 1 + clock.now / 8
+
+
 def test_requests_that_overlap_wait_however_long_that_goes_on():
     _, serial_senders, send = sending()
     with serial_senders.request("a"):

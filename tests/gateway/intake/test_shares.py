@@ -10,7 +10,7 @@ from aiohttp import web
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
-from galewatch.gate.api import GateStatus
+from galewatch.gate.api import STATUS, GateStatus
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.gateway.intake.admission import (
     HELD_BYTES_EACH,
@@ -111,14 +111,14 @@ class StuckGates:
 
     async def _call(self, zone, method, index, timeout_s):
         await self.let_go.wait()
-        return GateStatus()
+        return GateStatus() if method is STATUS else 1.0
 
 
-def store(intake, sender, count, named=None, size=0):
+def store(intake, sender, count, named=None, size=0, turn=None):
     """With the signal that they are `named` by, if they carry their names."""
     details = [Detail(row, key=(named, None, "h1", None)) for row in range(count if named else 0)]
     rows = Rows(np.broadcast_to(1, count), *[np.broadcast_to(0.0, count)] * 2, details, 1)
-    return asyncio.create_task(intake.store_rows(sender, rows, FrameBatch(count), size or count))
+    return asyncio.create_task(intake.store_rows(sender, rows, FrameBatch(count), size or count, turn=turn))
 
 
 @pytest.fixture

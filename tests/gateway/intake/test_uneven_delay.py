@@ -44,6 +44,7 @@ class Uneven(Cluster):
 
     async def _append(self, kind, payload, batches, **_):
         count, now = sum(batch.count for batch in batches), self.clock.now
+        self.rest_until(now)
         self.done_at = self.folded_at(max(self.done_at, now), count)
         self.seen_at = max(self.seen_at, self.done_at + self.delays_s[int(self.done_at)])
         self.lags.append((now, self.seen_at - now))
@@ -77,6 +78,8 @@ class Uneven(Cluster):
         {"seed": 0, "stalls_s": (0, 0.5), "delays_s": (0.8, 1.2), "largest": 40_000},
         {"seed": 1, "largest": 40_000},
         {"seed": 0, "stalls_s": (0, 0), "delays_s": (1.2, 1.2)},
+        {"seed": 0, "stalls_s": (0, 0), "delays_s": (1.2, 1.2), "largest": 40_000},
+        {"seed": 0, "stalls_s": (0, 0), "delays_s": (3, 3), "largest": 40_000},
     ],
 )
 def test_a_cold_start_at_full_rate_is_taken_whole_and_its_backlog_is_worked_off(scene):
@@ -89,3 +92,27 @@ def test_gates_that_are_slow_to_answer_do_not_seem_to_fall_behind():
     (cluster := Cluster(1.3 * LOAD_PER_S, gateways=10, series=3_000_000)).round_trip_s = 0.15
     assert not cluster.run([(LOAD_PER_S // 200, 20, 20)] * 10).refused
     assert cluster.taken.total() / 20 > 0.9 * LOAD_PER_S
+
+
+class Lumpy(Uneven):
+    """Passes grow with the queue, and take longer through the later stages. The busy share comes late."""
+
+    def busy_share(self, span_s):
+        now, spans_s = self.clock.now - 0.8, (1, max(1, span_s))
+        return 0.9 * max(1 - (self.idle_s_by(now) - self.idle_s_by(now - each)) / each for each in spans_s)
+
+    async def _append(self, kind, payload, batches, **_):
+        await asyncio.sleep(0.15)
+        self.rest_until(now := self.clock.now)
+        self.done_at = self.folded_at(max(self.done_at, now), sum(batch.count for batch in batches))
+        self.seen_at = max(self.seen_at, self.done_at + 0.2 + min(self.done_at - now, 1))
+        self.lags.append((now, self.seen_at - now))
+        return Appended(self.seen_at, self.verdicts(batches))
+
+
+def test_gateways_do_not_let_their_backlogs_in_together_each_time_that_the_gates_have_drained():
+    cluster = Lumpy(1_080_000, 0, (0, 0.6), largest=20_000)
+    cluster.gateways, cluster.series = 10, 5_200_000
+    cluster.run([(6000, 20_000)] * 200)
+    assert cluster.worst_lag(20) < 3.3
+    assert cluster.taken.total() > 0.75 * cluster.capacity * END_S

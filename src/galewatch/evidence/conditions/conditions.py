@@ -7,7 +7,7 @@ import msgspec
 
 from galewatch.native.layouts import ALWAYS, PATTERN, RATE
 from galewatch.native.succession import MOVES
-from galewatch.native.table import Rule
+from galewatch.native.table_layout import Rule
 from galewatch.policy.schema import QUERY_EVERY_S, Condition, Policy, Threshold
 
 DEFAULT_SCRAPE_S = 60.0
@@ -110,9 +110,8 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
         debts_move=MOVES[policy.follow_exporters] if declared.of == "host" else ALWAYS,
     )
     if condition and condition.silent_for_s:  # See `arrivals.py`. Its rows never fall silent themselves.
-        return (
-            Rule(1.0, 0.5, -1.0, -0.5, clears_samples=condition.samples, silent_for_s=condition.silent_for_s),
-        )
+        rule = Rule(1.0, 0.5, -1.0, -0.5, late_s=policy.unknown_after_s, clears_samples=condition.samples)
+        return (rule._replace(silent_for_s=condition.silent_for_s),)
     return tuple(_rule_for(one, rule) for one in condition.alternatives()) if condition else (rule,)
 
 

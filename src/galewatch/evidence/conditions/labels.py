@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, ConditionReading, readings_of
 from galewatch.evidence.frames.variants import family_of, identity_of
-from galewatch.native.layouts import NAMED, OWES, Records
+from galewatch.native.layouts import ENDED, NAMED, OWES, Records
 from galewatch.native.table import ConditionTable
 
 RECOVERED_MAX = 256
@@ -104,15 +104,25 @@ class Variant(msgspec.Struct, frozen=True, gc=False):
     """None if they are not kept. After an edit, one that fires may lack them until its next bad sample."""
     family: int
     """Its family and kinship, which stay the same when its exporter moves. 0 if either is not known."""
+    has_ended: bool
+    """By a stale marker."""
+
+    @property
+    def says_nothing(self) -> bool:
+        """A healthy one that has just ended is left out of a series' reading. One that is behind is not."""
+        return self.has_ended and self.reading.may_resume and not self.reading.lost
 
 
 def variants_of(kept: Kept, table: ConditionTable, slot: int, time: float) -> list[Variant]:
     by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
     rows, readings = table.copy_rows(np.array([slot])), readings_of(table.read_variants(slot, time))
-    for variant, reading, family in zip(rows["variant"].tolist(), readings, _families(rows), strict=False):
+    ended = (rows["flags"] & ENDED != 0).tolist()
+    for variant, reading, family, has_ended in zip(
+        rows["variant"].tolist(), readings, _families(rows), ended, strict=False
+    ):
         packed = by_row.get((identity_of(variant), reading.pod))
         labels = _shown(packed) if packed else None if variant else {}
-        found.append(Variant(variant, reading, labels, family))
+        found.append(Variant(variant, reading, labels, family, has_ended))
     return found
 
 

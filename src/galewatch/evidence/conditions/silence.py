@@ -8,8 +8,10 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.conditions import FIRING, reading_of
 from galewatch.evidence.conditions.tables import Tables
+from galewatch.native.layouts import DEPTH
 from galewatch.native.library import Integers
-from galewatch.native.table import NEVER_HEARD, ONCE_HEARD, STILL_HEARD
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_reader import NEVER_HEARD, ONCE_HEARD, STILL_HEARD
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.sites.names import UNNAMED, entry_at
 
@@ -81,11 +83,25 @@ def unheard(tables: Tables, time: float) -> list[int]:
     return sorted(found)
 
 
+def _has_cut_runs_short(table: ConditionTable, slot: int, silent_before: float) -> bool:
+    """Whether three variants in turn have had only bad samples, and too few for a run. Each began after the
+    one before had stopped, and the first has fallen silent. One change of a label would leave only two."""
+    rows, rule = table.copy_rows(np.array([slot])), table.rule_at(slot)
+    is_bad_or_empty = (rows["value"] * rule.fires_sign > rule.fires) | (rows["ts"][:, -DEPTH:] == -math.inf)
+    rows = rows[is_bad_or_empty.all(axis=1) & (rows["run"] > 0)]
+    first_ended = rows["heard"].min(initial=math.inf)
+    second_ended = rows["heard"][rows["born"] > first_ended].min(initial=math.inf)
+    return bool(first_ended < silent_before and (rows["born"] > second_ended).any())
+
+
 def crowded(tables: Tables, time: float) -> list[int]:
     unknown_after_s, found = tables.world.policy.unknown_after_s, set[int]()
     for signal, _, table in tables:
         if table.is_unused:
             continue
+        for slot in table.recorded_at_least("strangers_to", time - unknown_after_s).tolist():
+            if not table.firing.item(slot) and _has_cut_runs_short(table, slot, time - unknown_after_s):
+                found.add(tables.world.series[signal].item(slot))
         slots = table.recorded_at_least("strangers", STRANGERS_MIN)
         full = table.recorded_at_least("overflowed", time - unknown_after_s)
         if not len(slots) and not len(full):

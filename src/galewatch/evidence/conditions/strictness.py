@@ -7,7 +7,7 @@ rule may have fired under a stricter one.
 from typing import NamedTuple
 
 from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, NEITHER
-from galewatch.native.table import Rule
+from galewatch.native.table_layout import Rule
 
 ALL_LEADS = CLEAR, FIRING, NEITHER, MIXED
 

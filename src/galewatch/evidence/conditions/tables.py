@@ -25,7 +25,8 @@ from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
 from galewatch.native.parting import SubjectTables
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Action, Policy, Subject
 from galewatch.policy.world import Need, World

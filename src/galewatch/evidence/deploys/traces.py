@@ -17,7 +17,8 @@ from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.retraction import Retraction
 from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, UNKNOWN
 from galewatch.native.library import Integers
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 
 LATE_S = 120.0
 """How long samples, notices and patches are waited for."""

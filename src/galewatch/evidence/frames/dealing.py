@@ -23,7 +23,7 @@ from galewatch.policy.world import World
 
 class RoutedRows(NamedTuple):
     run: Samples
-    """It is resolved, and has whatever a consumer needs of its rows' details."""
+    """It is resolved, and `deal` gives a consumer whatever that needs of its rows' details."""
     readers: Bits
     stated: list[int]
     """The rows of facts and deploy notices."""
@@ -31,7 +31,7 @@ class RoutedRows(NamedTuple):
 
 def route_rows(samples: Samples, cutter: Cutter) -> RoutedRows:
     """Takes rows among which there is no edit, while the cutter's world stands at their position."""
-    resolver = Resolver(samples)
+    resolver = Resolver(samples, annotates_unlisted=False)
     resolver.resolve_before(2**63 - 1, cutter.world)
     run = resolver.samples
     readers, stated = look_up_readers(cutter.routes, run.series, run.variants, (MARKS, EARLY))
@@ -39,6 +39,9 @@ def route_rows(samples: Samples, cutter: Cutter) -> RoutedRows:
         _route_stated(run, readers, row, cutter)
     for rows, services in resolver.unlisted:  # These may be of an instance that is about to be listed.
         readers[rows] |= cutter.readers_of_services(services)
+    if resolver.unlisted:
+        unlisted = np.concatenate([rows for rows, _ in resolver.unlisted])
+        run = replace(run, unlisted_at=run.positions.take(unlisted))
     return RoutedRows(run, readers, stated)
 
 

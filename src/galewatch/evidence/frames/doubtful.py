@@ -62,7 +62,7 @@ def doubtful_rows(
         (listing if is_whole and frame.catalog_version >= world.catalog.epoch_start else others).append(frame)
     table = _listed_in(listing)
     if others:
-        table = np.concatenate([table, _found_in(others, world, stated, unlabelled_through)])
+        table = np.concatenate([table, _found_in(others, world, stated, trusts_lists, unlabelled_through)])
         table = table[table[:, 0].argsort()] if listing else table
     if not len(table):
         return None
@@ -90,7 +90,9 @@ def _listed_in(frames: list[Frame]) -> Integers:
     return table
 
 
-def _found_in(frames: list[Frame], world: World, stated: StatedSeries, unlabelled_through: int) -> Integers:
+def _found_in(
+    frames: list[Frame], world: World, stated: StatedSeries, trusts_lists: bool, unlabelled_through: int
+) -> Integers:
     """Opens the frames, and returns the same sort of table."""
     packed, base, catalog = frames_in(OpenedRun(frames).content), frames[0].entry.first, world.catalog
     marks, start = np.zeros(packed.end - base, np.bool_), 0
@@ -99,7 +101,9 @@ def _found_in(frames: list[Frame], world: World, stated: StatedSeries, unlabelle
     packed.mark_matching(TARGETS, IS_UP, IS_UP, marks, base)
     for version, group in groupby(version_as_read(frame, catalog) for frame in frames):
         alike = packed.select(slice(start, start := start + len(list(group))))
-        if version < catalog.version:
+        has_pods = (alike.table["optional"] & 1 << PODS).any()
+        # Otherwise a list would have only the rows that are marked already.
+        if version < catalog.version and (has_pods or not trusts_lists or version < catalog.epoch_start):
             alike.mark_absent(world.present, marks, base)
             alike.mark_matching(PODS, _ALL_BITS, NO_INSTANCE, marks, base)
         if version < catalog.epoch_start:

@@ -60,8 +60,8 @@ class OvertakenRows:
     def _keys_at(self, rows: Integers) -> Integers:
         indexes = [self._world.topology.targets[of] for of in _COLUMNS]
         reader = forward.KeyReader(self._sent.positions.take(rows), self._world.policy.signals, indexes)
-        for frame, start, stop in self._sent.frames_of(rows):
-            reader.read(start, stop, frame.entry.first, *frame.located_details())
+        for located in self._sent.located_details_of(rows):
+            reader.read(*located)
         return reader.names
 
     def _name_by_numbers(self) -> None:

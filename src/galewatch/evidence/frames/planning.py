@@ -41,7 +41,7 @@ class _Changes(NamedTuple):
     """For each slot: the consumers whose bit has changed."""
 
     def encoded(self, consumer: int | None = None) -> tuple[bytes, bytes]:
-        own = slice(None) if consumer is None else np.flatnonzero(self.differences >> consumer & 1)
+        own = slice(None) if consumer is None else np.flatnonzero(self.differences >> consumer & 1 != 0)
         return self.slots[own].astype(np.uint32).tobytes(), self.readers[own].astype(np.uint64).tobytes()
 
 

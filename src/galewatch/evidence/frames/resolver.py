@@ -58,13 +58,13 @@ def resolved(samples: Samples, world: World) -> Samples:
 
 
 class Resolver:
-    def __init__(self, samples: Samples) -> None:
-        self._sent, self._done = samples, 0
+    def __init__(self, samples: Samples, annotates_unlisted: bool = True) -> None:
+        self._sent, self._done, self._annotates_unlisted = samples, 0, annotates_unlisted
         self.samples = samples
         """Right as far as they have been resolved. The original's columns stay as they were sent."""
         self.unlisted: list[tuple[Integers, Integers]] = []
-        """The strays that name an instance which a known service lacks, and those services' slots. Such rows
-        have been annotated. There are none unless the inventory lists some instances."""
+        """The strays that name an instance which a known service lacks, and those services' slots. There are
+        none unless the inventory lists some instances."""
         if samples.is_resolved:
             return
         count, firsts = len(samples.series), [first for first, _ in samples.spans]
@@ -127,6 +127,7 @@ class Resolver:
         rows, services = overtaken.of_unlisted_instances(is_lost)
         if len(rows):
             self.unlisted.append((rows, services))
+        if len(rows) and self._annotates_unlisted:
             sent = self._sent
             for position, detail in zip(
                 sent.positions.take(rows).tolist(), sent.details_at(rows), strict=True

@@ -24,6 +24,7 @@ from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.deal import ROW_BYTES, Optionals, columns_from, scattered
 from galewatch.native.fold import IS_UP
+from galewatch.native.forward import WrittenNames
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import pack_encoded, unpack_encoded
 from galewatch.native.succession import ADDRESS, OWNER, Up
@@ -36,6 +37,7 @@ Span = tuple[int, float]
 PACKED_ROWS_MIN = 5000
 """Fewer are quicker to send as plain bytes."""
 _decode_details = msgspec.msgpack.Decoder(list[Detail]).decode
+_decode_unlisted = msgspec.msgpack.Decoder(list[tuple[int, Key, str]]).decode
 
 
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
@@ -51,6 +53,8 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     strays: dict[int, Key]
     stray_instances: dict[int, str]
     labels: dict[int, dict[str, str]]
+    unlisted: bytes = b""
+    """More of `strays` and `stray_instances`, as `WrittenNames` gives them."""
 
 
 @dataclass(frozen=True)
@@ -82,6 +86,9 @@ class Samples:
     """Of a run that was packed: those of its `LABELLED` rows, by position."""
     targets: Integers | None = None
     """As in `Rows`."""
+    unlisted_at: Integers | None = None
+    """The positions of the strays whose names `deal` is to copy from their frames. While patches are late
+    there are many, and only their readers decode them."""
 
     @property
     def columns(self) -> Columns:
@@ -144,11 +151,15 @@ class Samples:
                 if start < stop:
                     yield frame, start, stop
 
+    def located_details_of(self, rows: Integers) -> Iterator[tuple[int, int, int, bytes, bytes]]:
+        """For each of `frames_of`, yields those bounds, its first position, and its `located_details`."""
+        for frame, start, stop in self.frames_of(rows):
+            yield start, stop, frame.entry.first, *frame.located_details()
+
     def details_at(self, rows: Integers) -> list[Detail]:
         """Decodes the details of these ascending rows, each of which must have one."""
         positions, pieces = self.positions.take(rows).tolist(), [LONG_LIST, len(rows).to_bytes(4)]
-        for frame, start, stop in self.frames_of(rows):
-            (details, places), first = frame.located_details(), frame.entry.first
+        for start, stop, first, details, places in self.located_details_of(rows):
             bounds = memoryview(places).cast("I")
             pieces += [
                 details[bounds[2 * (at - first)] : bounds[2 * (at - first) + 1]]
@@ -258,9 +269,13 @@ class Samples:
     def deal(self, readers: NDArray[np.uint64], everyone: int = 0) -> dict[int, PackedSamples]:
         """Returns a piece for each reader that has rows. `readers` has a bit for each, by row. A target's
         `up` goes to `everyone`."""
+        shares = self._scattered(readers, everyone)
+        names = self._unlisted_names(readers, shares)
         pieces = {
-            reader: PackedSamples(rows, extras, len(rows) // ROW_BYTES, self.spans, {}, {}, {}, {})
-            for reader, (rows, extras) in self._scattered(readers, everyone).items()
+            reader: PackedSamples(
+                rows, extras, len(rows) // ROW_BYTES, self.spans, {}, {}, {}, {}, names.get(reader, b"")
+            )
+            for reader, (rows, extras) in shares.items()
         }
         words: dict[str, dict[int, Any]] = {
             "versions": self.versions,
@@ -275,6 +290,14 @@ class Samples:
                 for piece, its in zip(pieces.values(), wanted.astype(np.bool_), strict=True):
                     getattr(piece, name).update(compress(by_position.items(), its.tobytes()))
         return pieces
+
+    def _unlisted_names(self, readers: NDArray[np.uint64], numbers: Iterable[int]) -> dict[int, bytes]:
+        if self.unlisted_at is None:
+            return {}
+        rows = self.positions.searchsorted(self.unlisted_at)
+        names, bits = WrittenNames(self.unlisted_at, self.located_details_of(rows)), readers.take(rows)
+        anyone = int(np.bitwise_or.reduce(bits))
+        return {reader: names.for_reader(reader, bits) for reader in numbers if anyone >> reader & 1}
 
     def _scattered(self, readers: NDArray[np.uint64], everyone: int = 0) -> dict[int, tuple[bytes, bytes]]:
         return scattered(*self._sendable(), self.spans[0][0], readers, everyone)
@@ -293,14 +316,19 @@ class Samples:
             optional = [np.empty(count, np.int64) if is_sent else None for is_sent in piece.extras]
             unpack_encoded(piece.rows, [count], [*columns, *(one for one in optional if one is not None)])
         variants, pods, kinships, targets = optional
+        strays, stray_instances = piece.strays, piece.stray_instances
+        if piece.unlisted:
+            positions, keys, ids = zip(*_decode_unlisted(piece.unlisted), strict=True)
+            strays = strays | dict(zip(positions, keys, strict=True))
+            stray_instances = stray_instances | dict(zip(positions, ids, strict=True))
         return cls(
             *columns,
             spans=piece.spans,
             versions=piece.versions,
             variants=variants,
-            strays=piece.strays,
+            strays=strays,
             pods=pods,
-            stray_instances=piece.stray_instances,
+            stray_instances=stray_instances,
             kinships=kinships,
             labels=piece.labels,
             targets=targets,

@@ -8,7 +8,17 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
 from galewatch.native import events
-from galewatch.native.events import BY_HOST, BY_ID, HOST, INSTANCE, SERVICE, TENANT, Hasher, HashTable
+from galewatch.native.events import (
+    BY_HOST,
+    BY_ID,
+    HOST,
+    INSTANCE,
+    LISTING,
+    SERVICE,
+    TENANT,
+    Hasher,
+    HashTable,
+)
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import Catalog, lengthened
 from galewatch.policy.schema import Subject
@@ -23,7 +33,8 @@ class SubjectTables:
     """A subject's number is one more than its slot."""
 
     def __init__(self, catalog: Catalog) -> None:
-        self._catalog, self.tables = catalog, dict[int, HashTable]()
+        self._catalog, self.tables = catalog, {LISTING: HashTable()}
+        """`LISTING` saves an unknown host of any other service from calling for `add_part`, which is slow."""
         self.chains: dict[int, NDArray[np.uint32]] = {}
         """For each table that `add_part` has made, by number: another instance with the same key."""
         self._is_listed = np.zeros(0, np.bool_)
@@ -44,6 +55,9 @@ class SubjectTables:
                 self._is_listed[slots] = is_listed
                 for part in self.chains:
                     self._chain(part, names[is_listed], slots[is_listed])
+                names[:, [HOST, INSTANCE]] = events.NO_NAME
+                services = np.unique(HASHER.subjects(names[is_listed]))
+                self.tables[LISTING].put(services, np.ones_like(services))
 
     def add_part(self, part: int) -> None:
         """From now on, listed instances can also be found without their ids, or without their hosts."""
@@ -56,6 +70,7 @@ class SubjectTables:
         """For the same catalog or a copy of it, in which some slots may have become blank."""
         new = copy.copy(self)
         new._catalog, new.tables, new.chains = catalog, {}, {}
+        new.tables[LISTING] = self.tables[LISTING].keeping(np.array([False, True]))
         new._is_listed = self._is_listed & catalog.is_named("instance")[: len(self._is_listed)]
         for of, table in TABLE_OF.items():
             new.tables[table] = self.tables[table].keeping(np.append(False, catalog.is_named(of)))

@@ -9,6 +9,9 @@ rules count last ended.
 from array import array
 from collections.abc import Mapping, Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from galewatch.gate.commons.brakes import Braking, PoolBrakes, rule_of_key
 from galewatch.gate.commons.pools import Pools
 from galewatch.gate.commons.waits import SiteWaits
@@ -20,6 +23,7 @@ from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.rule_tables import Barrier, RuleTables
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.native.arenas import lengthened
 from galewatch.native.commons import BARRIER, BUDGET, CLOSED, OPEN, Counts
 from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
 from galewatch.policy.pools import pool_label, scope_of
@@ -72,6 +76,8 @@ class Commons:
         """By scope and budget, as they were last told."""
         for of in self._fleet.targets:
             self._place(of, array("i", range(len(self._fleet.columns.sorts[of].traits))))
+        self._is_silent = np.zeros(0, np.bool_)
+        """By slot, what the counts were last told."""
         self._tell_silence(list(silent_hosts))
 
     # News
@@ -85,8 +91,7 @@ class Commons:
             if followed.slots[of]:
                 self._counts.follow(SORTS.index(of), followed.slots[of])
         if followed.left_hosts:
-            silent = bytes(len(followed.left_hosts))
-            self._counts.follow(_HOST, array("i", followed.left_hosts.values()), silent=silent)
+            self._count_silence(array("i", followed.left_hosts.values()), bytes(len(followed.left_hosts)))
             for host in followed.left_hosts:
                 self._silent_hosts.pop(host, None)
         if followed.relabelled:
@@ -118,21 +123,31 @@ class Commons:
         for wait in self._waits.values():
             wait.hear(health)
 
-    def hear_silent_hosts(self, silent: set[str]) -> None:
-        changed = sorted(silent ^ self._silent_hosts.keys())
+    def hear_silent_hosts(self, is_silent: NDArray[np.bool_]) -> None:
+        """Takes whether each slot's host is silent, and looks only at those that have changed."""
+        is_listed = np.frombuffer(self._fleet.columns.sorts["host"].traits, np.uint8) != 0
+        size = len(is_listed)
+        was, now = lengthened(self._is_silent, size)[:size], lengthened(is_silent, size)[:size]
+        slots = np.flatnonzero((was != now) & is_listed).astype(np.int32)
+        changed = sorted(self._fleet.names_at("host", slots.tobytes()))
         for host in changed:
-            if host in silent:
-                self._silent_hosts[host] = None
-            else:
+            if host in self._silent_hosts:
                 del self._silent_hosts[host]
+            else:
+                self._silent_hosts[host] = None
         self._tell_silence(changed)
 
     def _tell_silence(self, hosts: list[str]) -> None:
         known = self._fleet.targets["host"]
         if hosts := [host for host in hosts if host in known]:
             silent = bytes(host in self._silent_hosts for host in hosts)
-            self._counts.follow(_HOST, array("i", [known[host] for host in hosts]), silent=silent)
-            self._has_news = True
+            self._count_silence(array("i", [known[host] for host in hosts]), silent)
+
+    def _count_silence(self, slots: "array[int]", silent: bytes) -> None:
+        self._counts.follow(_HOST, slots, silent=silent)
+        self._is_silent = lengthened(self._is_silent, max(slots) + 1)
+        self._is_silent[slots] = np.frombuffer(silent, np.bool_)
+        self._has_news = True
 
     # Barriers
 

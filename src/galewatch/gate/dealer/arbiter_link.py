@@ -23,7 +23,7 @@ class ArbiterLink:
         self._layout, self._transport, self._flush_shards = layout, transport, flush_shards
         self._commands: list[ArbiterCommand] = []
         pieces = [_encode(piece) for piece in summarize_inventory.pieces(world)]
-        for part in *layout.decider_addresses, COMMONS:
+        for part in *layout.separate_deciders, COMMONS:
             transport.send(part, commands.OpenArbiter(world.policy, pieces))
 
     def tell(self, command: ArbiterCommand) -> None:
@@ -43,9 +43,10 @@ class ArbiterLink:
     def _flush(self, wants_reply: bool) -> None:
         self._flush_shards()
         batch, self._commands = ArbiterBatch(self._commands, wants_reply), []
-        for_deciders = batch_for_deciders(batch)
-        for decider in self._layout.decider_addresses:
-            self._transport.send(decider, for_deciders)
+        if deciders := self._layout.separate_deciders:
+            for_deciders = batch_for_deciders(batch)
+            for decider in deciders:
+                self._transport.send(decider, for_deciders)
         self._transport.send(COMMONS, batch)
 
 

@@ -91,7 +91,10 @@ class Dealer:
         return self.state
 
     def ends_round(self, entry: Entry) -> bool:
-        """An earlier release ruled on each record at once, so its last ones are not joined either."""
+        """Says whether the arbiter decides after this entry.
+
+        An earlier release ruled on each record at once, so each of its last records also ends a round.
+        """
         return rounds.ends_round(entry, [(0, self.decides_after), *self.stepwise])
 
     def apply(self, entries: Sequence[Entry], read: ReadAhead = None) -> Dealt:
@@ -335,8 +338,7 @@ class Dealer:
             self.clock.steady,
         )
         state.chores_steady, is_new_second = now, before // 1 != now // 1
-        services = len(self.world.targets["service"])
-        is_short = is_new_second and self.roster.give_up_on_silent(self.clock, services)
+        is_short = is_new_second and self.roster.give_up_on_silent(self.clock)
         if is_short or before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.roster.place(self.world.groups, self.clock)
             self._share_seats()
@@ -391,7 +393,7 @@ class Dealer:
         self._begin_afresh()
 
     def _begin_afresh(self) -> None:
-        """For shards with no watches."""
+        """Has the shards work out every status anew and tell the arbiter, when they have no watches."""
         arbiter_reply = self._ask(commands.Inquire(in_play=True, awaited=True))
         for command in (
             commands.ExamineAll(),

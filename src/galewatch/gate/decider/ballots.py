@@ -61,12 +61,25 @@ class Ballots(Component):
                 current.append(vote)
         return current
 
+    def prefixes_lacking(
+        self, votes: Sequence[ReplicaVote], case: Case, grounds: Grounds, opened: float
+    ) -> dict[str, int]:
+        """Returns the workers whose reports may make these votes carry, and the least prefix that would do.
+
+        A current vote gains nothing by a report, and one late zone would make the others' reports wake each
+        slot in every round. But a young slot takes any report, since time alone makes its votes current.
+        """
+        is_young = self._clock.time - opened < PREFIX_PATIENCE_S
+        current = () if is_young else self.current(votes, case, grounds)
+        lacking = (vote.worker for vote in votes if vote not in current)
+        return dict.fromkeys(lacking, grounds.changed_at(case.status))
+
     def confirm(self, worker: str, prefix: int) -> None:
         """Wakes the cases for which this report may have made a vote current.
 
         It wakes no others, or a gate that has fallen behind would spend ever more time on stale votes.
         """
-        if (awaiting := self._cases.awaiting(worker, prefix)) and self._clock.is_fresh(prefix):
+        if self._clock.is_fresh(prefix) and (awaiting := self._cases.awaiting(worker, prefix)):
             is_recent, opened_by = self._is_recent(prefix), self._clock.time - PREFIX_PATIENCE_S
             for need in awaiting:
                 if is_recent or ((slot := self._cases[need].slot) and slot.opened <= opened_by):

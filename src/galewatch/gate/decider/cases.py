@@ -183,6 +183,8 @@ class Cases:
 
     def hear(self, need: Need, status: NeedStatus) -> None:
         case = self.by_need.get(need, NO_CASE)
+        if status == QUIET:  # A seal leaves out only the default itself, and a decoded status is a copy.
+            status = QUIET
         if type(case.state) in _OF_ONE_DEPLOY and status.is_of_another_version(case.status):
             self.by_need[need] = Case(status)
         else:

@@ -10,7 +10,6 @@ replicas whose prefixes are fresh and include the last change to its premises.
 
 from collections.abc import Sequence
 from functools import partial
-from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -45,8 +44,6 @@ SLOWEST_CALL_S = 8.0
 """A decision is promised in time only if the reasoner takes no longer."""
 CALLS_AHEAD_S = SLOWEST_CALL_S + 1
 """The needs behind a slow one are called this long before it would escalate, so their votes come in time."""
-
-_WORKER = attrgetter("worker")
 
 
 class Slots(Component):
@@ -233,7 +230,7 @@ class Slots(Component):
         if type(state) is Escalated and time < state.review_at and not awaited:
             return Case(case.status, state, soonest(time, state.review_at))
         slot = slot or self._decisions.open_slot(need)
-        awaits = dict.fromkeys(map(_WORKER, awaited), grounds.changed_at(case.status)) if awaited else {}
+        awaits = self._ballots.prefixes_lacking(awaited, case, grounds, slot.opened) if awaited else {}
         wants, wake_at = {}, self._escalates_at(slot.opened)
         if type(rest) is Blocked and case.waiting:
             wants = self._asks.proposer.wants(need, grounds.is_shadow)

@@ -9,6 +9,7 @@ from galewatch.capture import Sections
 from galewatch.gate import lockstep, messages
 from galewatch.gate.news import SentNews
 from galewatch.gate.output import PassOutcome
+from galewatch.gate.parts.arbiter import ArbiterPart
 from galewatch.gate.parts.commons import CommonsPart
 from galewatch.gate.parts.decider import DeciderPart
 from galewatch.gate.parts.shard import ShardPart
@@ -34,7 +35,7 @@ _DECODERS = {roles: msgspec.msgpack.Decoder(message_type) for roles, message_typ
 
 def addresses(layout: Layout) -> list[Address]:
     """Returns the parts that follow the dealer, in the order in which a pass reaches them."""
-    return [*layout.shard_addresses, *layout.decider_addresses, COMMONS]
+    return [*layout.shard_addresses, *layout.separate_deciders, COMMONS]
 
 
 def open_part(
@@ -45,7 +46,7 @@ def open_part(
         return ShardPart(layout, saved, send)
     if address.role == "decider":
         return DeciderPart(address.number, layout, saved, send)
-    return CommonsPart(layout, saved, send, origin)
+    return (CommonsPart if layout.separate_deciders else ArbiterPart)(layout, saved, send, origin)
 
 
 def decode(sender: Address, receiver: Address, content: bytes) -> Any:

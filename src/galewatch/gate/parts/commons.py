@@ -199,6 +199,12 @@ class CommonsPart(LockstepPart):
             self.coordinator.note_order()
         self.coordinator.do_chores(chores.last_steady)
 
+    def _share_rollbacks(self, services: list[str]) -> Task[None]:
+        shares: list[lockstep.Rollbacks] = yield from self._gather(self._deciders)
+        joined = lockstep.Rollbacks(dict(chain.from_iterable(share.by_service.items() for share in shares)))
+        for decider in self._deciders:
+            self._send(decider, joined)
+
     def _hear_news(self, news: News, command: ArbiterCommand) -> None:
         if isinstance(command, commands.Skip) or self.memory.controls.is_halted:
             return
@@ -207,7 +213,7 @@ class CommonsPart(LockstepPart):
         if news.sites:
             self.commons.hear_sites(news.sites)
         if news.hosts:
-            self.commons.hear_silent_hosts(set(news.hosts.silent.values()))
+            self.commons.hear_silent_hosts(news.hosts.is_silent())
         if news.silence:
             self.coordinator.hear_silence(news.silence)
 

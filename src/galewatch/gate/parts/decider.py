@@ -12,6 +12,7 @@ from galewatch.gate.decider.memory import DeciderMemory
 from galewatch.gate.decider.own_fleet import own_pieces
 from galewatch.gate.decider.page_requests import PageRequests
 from galewatch.gate.decider.result_writer import ResultWriter
+from galewatch.gate.decider.targets import with_dormant_packed
 from galewatch.gate.messages import ArbiterCommand
 from galewatch.gate.news import News
 from galewatch.gate.parts.lockstep import CHOOSING_ORDERS, TARGETED_ORDERS, Barrier, LockstepPart, Task
@@ -50,6 +51,7 @@ class DeciderPart(LockstepPart):
             fleet.follow(piece)
         summary = InventorySummary(opening.policy, fleet)
         state, self._saved = checkpoint.deciders_state(self._saved, self._own), None
+        state.targets = with_dormant_packed(state.targets)
         self._results = ResultWriter(checkpoint.watch_decider(state))
         (from_commons,) = yield from self._gather(_COMMONS)
         self.memory.open(from_commons)
@@ -88,6 +90,12 @@ class DeciderPart(LockstepPart):
         self.decider.holds.expire()
         if chores.last_steady // VETOES_EVERY_S != self.memory.clock.steady // VETOES_EVERY_S:
             self.decider.vetoes.forget_departed()
+
+    def _share_rollbacks(self, services: list[str]) -> Task[None]:
+        own = {name: self.decider.targets.real_rollbacks(name) for name in filter(self._owns, services)}
+        self._send(COMMONS, lockstep.Rollbacks(own))
+        (joined,) = yield from self._gather(_COMMONS)
+        self.decider.redeploys.shared = joined.by_service
 
     def _hear_news(self, news: News, command: ArbiterCommand) -> None:
         decider = self.decider
@@ -166,8 +174,8 @@ class DeciderPart(LockstepPart):
             decider.orders.doubt_all(barrier.order.cause)  # A drill is about to unset their actuators.
         if isinstance(barrier, commands.Adopt):
             decider = self.decider = decider.successor(barrier.policy, barrier.is_founding)
-        if decider.orders.follow_controls(self.memory.follow(past.shared)):
-            decider.failures.review_all()
+        decider.orders.follow_controls(before := self.memory.follow(past.shared))
+        decider.mode_changes.follow_controls(before)
         decider.holds.place_copies(past.holds)
         if isinstance(barrier, commands.Skip) and controls.unseen_stop == self.memory.clock.index:
             decider.wind_down("the gates failed on an entry, and stopped all actions")

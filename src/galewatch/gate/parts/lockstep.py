@@ -45,10 +45,16 @@ class LockstepPart(ABC):
         """Its work on the dealer's present message."""
         self._owes_exchange = True
         """Deciders may have asks out, or shares that the commons has not heard of."""
+        self._awaits_shards = False
 
     @property
     def is_waiting(self) -> bool:
         return self._task is not None
+
+    @property
+    def is_late_in_an_exchange(self) -> bool:
+        """Whether it waits for a decider or the commons, while a later pass waits for it."""
+        return self.is_waiting and not self._awaits_shards and bool(self._inbox[DEALER])
 
     def receive(self, sender: Address, message: Any) -> None:
         self._inbox[sender].append(message)
@@ -66,7 +72,12 @@ class LockstepPart(ABC):
         return [queue.popleft() for queue in queues]
 
     def _take_news(self) -> Task[News]:
-        return merged([news for news in (yield from self._gather(self._shards)) if news])
+        self._awaits_shards = True
+        news = merged([news for news in (yield from self._gather(self._shards)) if news])
+        self._awaits_shards = False
+        if news.repeated:
+            yield from self._share_rollbacks(news.repeated)
+        return news
 
     def _follow_message(self, message: commands.ToArbiter) -> Task[None]:
         if isinstance(message, commands.OpenArbiter):
@@ -122,6 +133,10 @@ class LockstepPart(ABC):
     @abstractmethod
     def _follow(self, command: ArbiterCommand) -> bool:
         """Follows a command if that takes no other part, and returns whether it did."""
+
+    @abstractmethod
+    def _share_rollbacks(self, services: list[str]) -> Task[None]:
+        """Lets every decider know these services' rollbacks, for the news that it is about to hear."""
 
     @abstractmethod
     def _hear_news(self, news: News, command: ArbiterCommand) -> None:

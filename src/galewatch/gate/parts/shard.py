@@ -21,6 +21,9 @@ _NO_ROWS = Samples.read([])
 
 def send_news(layout: Layout, send: Send, news: News | None) -> None:
     """Sends a shard's news to the parts that wait for it. An idle shard has None."""
+    if not layout.separate_deciders:
+        send(COMMONS, news)
+        return
     parts = news_for_deciders(news, layout.deciders) if news else [None] * layout.deciders
     for decider, part in zip(layout.decider_addresses, parts, strict=True):
         send(decider, part)

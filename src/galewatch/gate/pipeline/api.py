@@ -159,6 +159,9 @@ class Pipeline(Protocol):
     def note_seal(self, log_index: int, manifest: str, shares: list[SealShare]) -> None:
         """This member has written a whole seal. `shares` has the answer of each part, the dealer first."""
 
+    def busy_share(self, span_s: float) -> float:
+        """Returns that of its busiest stage, as `IdleHistory.busy_share` does."""
+
     def statuses(self) -> list[PartStatus]:
         """Describes its processes, in the order in which a pass reaches them."""
 

@@ -5,6 +5,7 @@ import msgspec
 from galewatch.cluster.config import Machine
 from galewatch.gate.pipeline.api import Epoch, Refused, Run
 from galewatch.gate.transport import Address, Layout
+from galewatch.idleness import Reading
 from galewatch.wire.methods import Method
 
 
@@ -76,6 +77,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class Heartbeat(msgspec.Struct, frozen=True, array_like=True, tag=True):
     place: tuple[int, float] | None
     """Its position and the log time there. It is None until the part has heard from the dealer."""
+    idle: Reading
 
 
 class LastWords(msgspec.Struct, frozen=True, array_like=True, tag=True):

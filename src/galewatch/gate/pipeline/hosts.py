@@ -11,6 +11,7 @@ from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.pipeline.api import PartFailure
 from galewatch.gate.transport import Address
+from galewatch.idleness import IdleHistory
 from galewatch.wire import gate_parts
 from galewatch.wire.channel import TOKEN_BYTES
 from galewatch.wire.gate_parts import WATCH_S, PartProcess, ProcessState, StartParts
@@ -37,6 +38,7 @@ class PartHandle:
     has_hung_up: bool = False
     heartbeats: int = 0
     place: tuple[int, float] = 0, 0.0
+    idle: IdleHistory = field(default_factory=IdleHistory)
     awaited: dict[int, tuple[asyncio.Future[Any], Callable[[bytes], Any]]] = field(default_factory=dict)
     """The reply to each request that it has yet to answer, and how to decode that."""
 

@@ -27,6 +27,7 @@ from galewatch.gate.pipeline.api import (
 )
 from galewatch.gate.query_handlers import DealerQueryHandlers
 from galewatch.gate.transport import DEALER, Address
+from galewatch.idleness import IdleClock
 from galewatch.log.entries import Entry
 from galewatch.policy.world import World
 from galewatch.wire.methods import Method, Rep, Req
@@ -64,7 +65,7 @@ class LocalPipeline:
             for address, part in gate.parts.items()
         }
         self._handlers[DEALER] = self._dealers.handlers | writer.handlers_of_dealer(gate.dealer)
-        self._queue = asyncio.Queue[_Dealt | _Asked]()
+        self._queue, self._idle = asyncio.Queue[_Dealt | _Asked](), IdleClock()
         self._answering: set[asyncio.Task[None]] = set()
         self._is_stopped = False
 
@@ -79,7 +80,7 @@ class LocalPipeline:
 
     async def progress(self, foretell: Foretell) -> AsyncIterator[Progress]:
         while True:
-            if isinstance(queued := await self._queue.get(), _Asked):
+            if isinstance(queued := await self._idle.wait(self._queue.get()), _Asked):
                 for part, reply in zip(queued.parts, queued.replies.futures, strict=True):
                     self._answering.add(task := asyncio.create_task(self._answer(queued, part, reply)))
                     task.add_done_callback(self._answering.discard)
@@ -106,6 +107,9 @@ class LocalPipeline:
 
     def note_seal(self, log_index: int, manifest: str, shares: list[SealShare]) -> None:
         return
+
+    def busy_share(self, span_s: float) -> float:
+        return self._idle.busy_share(span_s)
 
     def statuses(self) -> list[PartStatus]:
         return []

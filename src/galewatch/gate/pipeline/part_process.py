@@ -20,6 +20,7 @@ from galewatch.gate.gate import blank_checkpoint
 from galewatch.gate.messages import ShardBatch
 from galewatch.gate.parts import assembly
 from galewatch.gate.parts.assembly import encode
+from galewatch.gate.parts.lockstep import LockstepPart
 from galewatch.gate.pipeline import control
 from galewatch.gate.pipeline.api import WRITE_SHARE, Run
 from galewatch.gate.pipeline.control import Greeting, Request, Sealed, Start
@@ -123,7 +124,7 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
     pulse.limit_to(LIMITS)
     while True:
         plumbing.place = dealer.clock.position, dealer.clock.time
-        await plumbing.until(lambda: waiting or plumbing.commands)
+        await plumbing.until_work(lambda: waiting or plumbing.commands)
         while plumbing.commands:
             waiting.append(control.decode_command(plumbing.commands.popleft().content))
         await follow(waiting.popleft())
@@ -139,6 +140,9 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
         """A request must find the part exactly after the dealer's earlier commands."""
         return bool(commands) and not (commands[0].is_control and part.is_waiting)
 
+    def has_work() -> bool:
+        return can_follow_a_command() or any(inputs.values())
+
     part = assembly.open_part(address, layout, saved := plumbing.sealed(start), send, blank_checkpoint)
     if start.resume_point.sealed_at is not None:  # The dealer's opening was for an earlier seal.
         if opening := opening_at_seal(checkpoint.dealers_state(saved)[0], layout, address.number):
@@ -151,7 +155,10 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
     handlers = plumbing.writer.handlers_of_part(address, layout, part)
     pulse.limit_to(LIMITS)
     while True:
-        await plumbing.until(lambda: can_follow_a_command() or any(inputs.values()))
+        # A round takes up to six messages in a row. A gate that slept for each might never catch up.
+        if isinstance(part, LockstepPart) and part.is_late_in_an_exchange:
+            plumbing.stay_awake_until(has_work)
+        await plumbing.until_work(has_work)
         has_begun = plumbing.place is not None or can_follow_a_command()
         if can_follow_a_command():
             if commands[0].is_control:

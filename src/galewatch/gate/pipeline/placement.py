@@ -18,8 +18,8 @@ MEMBER_BUSY_MAX = 0.85
 """The deciders stay on the member unless they would make it busier than this, and than the other machines.
 There they need no network, and no other machine's death restarts the gate."""
 SPARED_SERIES_MIN, SPARED_OTHERS_MIN = 7_000_000, 3
-"""With so large a fleet and so many other machines, the member runs no part but the dealer. That and its
-feeder are then the busiest threads of the zone, and should never wait for a core."""
+"""With so large a fleet and so many other machines, the member runs no shard. Its dealer and its feeder are
+then the busiest threads of the zone, and should never wait for a core."""
 
 Places = dict[Address, Machine]
 
@@ -40,7 +40,7 @@ class Zone(NamedTuple):
 
     @property
     def hosts(self) -> list[Machine]:
-        """The machines that may run shards and deciders, in the order of their names."""
+        """The machines that may run shards, in the order of their names."""
         is_spared = self.series >= SPARED_SERIES_MIN and len(self.cores) > SPARED_OTHERS_MIN
         machines = (machine for machine in self.cores if not (is_spared and machine == self.member))
         return sorted(machines, key=attrgetter("name"))
@@ -55,10 +55,11 @@ class Zone(NamedTuple):
 def place(layout: Layout, zone: Zone) -> Places:
     deciding = [address for address in assembly.addresses(layout) if address.role != "shard"]
     needed, home = sizing.STORM_CORES * len(deciding), zone.member
-    busy = {machine: (zone.usual_load(machine) + needed) / zone.cores[machine] for machine in zone.hosts}
+    machines = sorted(zone.cores, key=attrgetter("name"))
+    busy = {machine: (zone.usual_load(machine) + needed) / zone.cores[machine] for machine in machines}
     others = [machine for machine in zone.cores if machine != home]
     others_load = sum(map(zone.usual_load, others)) + needed + sizing.STORM_CORES * layout.shards
-    if home not in busy or (others and busy[home] > max(MEMBER_BUSY_MAX, others_load / zone.other_cores)):
+    if others and busy[home] > max(MEMBER_BUSY_MAX, others_load / zone.other_cores):
         home = min(busy, key=busy.__getitem__)
     return with_shards(layout, zone, {DEALER: zone.member} | dict.fromkeys(deciding, home))
 

@@ -5,6 +5,7 @@ import logging
 import os
 import socket
 import threading
+import time
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
@@ -20,6 +21,7 @@ from galewatch.gate.pipeline.member_files import MemberFiles
 from galewatch.gate.pipeline.peers import Peers
 from galewatch.gate.query_handlers import Handlers
 from galewatch.gate.transport import DEALER, HISTORY, Address
+from galewatch.idleness import IdleClock
 from galewatch.wire import gate_parts
 from galewatch.wire.channel import Message
 
@@ -28,6 +30,8 @@ log = logging.getLogger(__name__)
 Result = TypeVar("Result")
 
 HEARTBEAT_EVERY_S = 0.25
+AWAKE_S = 0.02
+"""A virtual machine can take milliseconds to wake an idle core. That adds little to a longer wait."""
 ORPHANED_S = 2.0
 """A process that has failed, or has lost a peer that cannot be replaced, ends after this long. By then the
 history has heard of the real cause."""
@@ -44,6 +48,7 @@ class Plumbing:
         """The messages of the other parts."""
         self.place: tuple[int, float] | None = None
         """The position and the log time that the part has reached, once it has followed a command."""
+        self._idle = IdleClock()
         self._start: Start | None = None
         self._is_readable = asyncio.Event()
 
@@ -92,6 +97,18 @@ class Plumbing:
                 return
             await self._is_readable.wait()
 
+    async def until_work(self, condition: Callable[[], object]) -> None:
+        """As `until`, for a part that has nothing to do meanwhile."""
+        await self._idle.wait(self.until(condition))
+
+    def stay_awake_until(self, condition: Callable[[], object]) -> None:
+        """Polls for a message that is about to come, for `AWAKE_S` at most. Any other process goes first."""
+        began = time.monotonic()
+        while not condition() and time.monotonic() < began + AWAKE_S:
+            os.sched_yield()
+            self.peers.poll()
+        self._idle.add(time.monotonic() - began)
+
     async def meanwhile(self, job: Awaitable[Result]) -> Result:
         """Takes in messages until the job is done. The loop would spin on any that were left unread."""
         (task := asyncio.ensure_future(job)).add_done_callback(lambda _: self._is_readable.set())
@@ -130,5 +147,5 @@ class Plumbing:
 
     async def _keep_beating(self) -> NoReturn:
         while True:
-            self._tell_history(Heartbeat(self.place))
+            self._tell_history(Heartbeat(self.place, self._idle.reading()))
             await asyncio.sleep(HEARTBEAT_EVERY_S)

@@ -55,6 +55,7 @@ from galewatch.gate.pipeline.peers import Peers
 from galewatch.gate.pipeline.placement import Places, Zone
 from galewatch.gate.transport import COMMONS, DEALER, HISTORY, Address, Layout
 from galewatch.gate.view.view import GateView
+from galewatch.idleness import IdleClock
 from galewatch.wire.channel import Message
 from galewatch.wire.methods import Method, Rep, Req
 
@@ -90,7 +91,7 @@ class ProcessPipeline:
         self._hosts: dict[Machine, Host] = {}
         self._peers = Peers(local_machine, self._take, self._note_close)
         asyncio.get_running_loop().add_reader(self._peers.fileno(), self._peers.poll)
-        self._outcomes = asyncio.Queue[bytes]()
+        self._outcomes, self._idle = asyncio.Queue[bytes](), IdleClock()
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure = asyncio.Future[PartFailure]()
         self._has_started = self._is_stopped = False
@@ -210,7 +211,7 @@ class ProcessPipeline:
                 await asyncio.sleep(0)
 
     async def _next_outcome(self) -> PassOutcome:
-        outcome: PassOutcome = assembly.decode(COMMONS, HISTORY, await self._outcomes.get())
+        outcome: PassOutcome = assembly.decode(COMMONS, HISTORY, await self._idle.wait(self._outcomes.get()))
         return outcome
 
     def _take(self, sender: Address, message: Message) -> None:
@@ -222,8 +223,9 @@ class ProcessPipeline:
             case Reply(number, answer, refused) if number in part.awaited:
                 reply, decode = part.awaited.pop(number)
                 settle(reply, refused or decode(answer))
-            case Heartbeat(place):
+            case Heartbeat(place, idle):
                 part.heartbeats += 1
+                part.idle.add(idle)
                 if place:
                     part.place, part.is_open = place, True
                     if place[0] > self._catching_up.get(sender, place[0]):
@@ -242,6 +244,14 @@ class ProcessPipeline:
             sent = {address.number: share.sent for address, share in by_part if address.role == "shard"}
             self._resume_point, self.sealed_at = ResumePoint(manifest, log_index, sent), time.monotonic()
             self._send(DEALER, Sealed(log_index))
+
+    def busy_share(self, span_s: float) -> float:
+        """The deciders and the commons take turns, and so are one stage."""
+        busiest = defaultdict[str, float](float)
+        for address, part in self._parts.items():
+            busiest[address.role] = max(busiest[address.role], part.idle.busy_share(span_s))
+        arbiter = busiest.pop("decider", 0) + busiest.pop(COMMONS.role)
+        return max(arbiter, self._idle.busy_share(span_s), *busiest.values())
 
     def statuses(self) -> list[PartStatus]:
         return [

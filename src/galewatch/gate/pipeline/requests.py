@@ -52,7 +52,8 @@ class SealWriter:
         if isinstance(part, ShardPart):
             own_handlers = self._handlers(part.sections, lambda: part.shard.own if part.shard else ())
             return ShardQueryHandlers(lambda: part.shard).handlers | own_handlers
-        own = partitions_of(address.number, layout.deciders) if address.role == "decider" else ()
+        decides = address.role == "decider" or not layout.separate_deciders
+        own = partitions_of(address.number, layout.deciders) if decides else ()
         return self._handlers(part.sections, lambda: own)
 
     def _handlers(

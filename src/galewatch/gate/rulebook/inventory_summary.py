@@ -200,6 +200,8 @@ class FleetSummary:
         self._add_names(of, new_names, new_slots)
 
     def _add_names(self, of: Target, names: list[str], slots: "array[int]") -> None:
+        if not names:
+            return
         sort, followed = self._sorts[of], self.followed
         sort.columns.names.put_all(slots, list(map(str.encode, names)))
         sort.slots.add_all(slots)

@@ -6,8 +6,8 @@ LOST = (
     " `up == 0`, and mend or remove that. If the series is gone for good, retract it"
 )
 CROWDED = (
-    "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label differs on"
-    " every sample, or it has too many series. Drop that label. Or they are totals that may or may not have"
+    "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label keeps"
+    " changing, or it has too many series. Drop that label. Or they are totals that may or may not have"
     " been reset. If they keep falling, set `scrape_interval_s`. If their start times keep changing, send"
     " deltas"
 )

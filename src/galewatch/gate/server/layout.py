@@ -51,7 +51,7 @@ class LayoutChooser:
         )
         self.layout = ONE_PROCESS
         """It only grows, since idle parts cost less than a start."""
-        self._series = 0
+        self.series = 0
         """The largest fleet that it has chosen for."""
         self._wished_at: float | None = None
         self._is_changing = False
@@ -60,10 +60,10 @@ class LayoutChooser:
 
     async def begin(self, fleet_series: int) -> Zone | None:
         """Chooses the layout for a start. Returns the machines for its parts, or None for one process."""
-        self._series = max(self._series, fleet_series)
-        if self.layout == ONE_PROCESS and not self._may_divide(self._series):
+        self.series = max(self.series, fleet_series)
+        if self.layout == ONE_PROCESS and not self._may_divide(self.series):
             return None
-        zone = await self._survey(roster.read(self._local_machine).machines, self._series)
+        zone = await self._survey(roster.read(self._local_machine).machines, self.series)
         self.layout = _larger(self.layout, self._wanted(zone))
         return None if self.layout == ONE_PROCESS else zone
 
@@ -77,8 +77,8 @@ class LayoutChooser:
             ):  # The fold fails on a record that cannot be read, in its turn.
                 record = records.unpack_record(entry.payload) if entry.holds_record else None
                 series = record.series if isinstance(record, records.Configure) else 0
-            if series > self._series and self._may_divide(series):
-                self._series, cores = series, sizing.usable_cores(self._local_machine)
+            if series > self.series and self._may_divide(series):
+                self.series, cores = series, sizing.usable_cores(self._local_machine)
                 others = self._others(roster.read(self._local_machine).machines)
                 wanted = self._wanted(
                     Zone(self._member, dict.fromkeys([self._member, *others], cores), series)
@@ -106,7 +106,7 @@ class LayoutChooser:
             self._wished_at = None
         elif await self._may_change(pipeline.view.clock.steady):
             if wanted != self.layout:
-                self.layout, self._series, self._wished_at, self._is_changing = wanted, series, None, True
+                self.layout, self.series, self._wished_at, self._is_changing = wanted, series, None, True
                 raise StartOver(f"the fleet calls for {_in_words(wanted)}")
             if (
                 spread

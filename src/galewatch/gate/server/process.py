@@ -56,6 +56,8 @@ RETRY_S = 0.05
 WATCH_EVERY_S = 1.0
 BEHIND_A_SEAL_S = 3.0
 """A gate that is behind a seal is timed for at least this long, to see whether loading that is quicker."""
+LOADING_S_PER_SERIES = 1e-6
+"""About what a quiet machine takes. A gate may have loaded no seal yet, or only one of a smaller fleet."""
 MENDING_LOOKS_MAX = 10
 """A gate whose new shard is catching up gets so many looks, before it gives up its other parts for a seal."""
 SECOND_TRY_AFTER_S = 0.25
@@ -307,7 +309,8 @@ class GateProcess:
             if latest.epoch != started.confirmer.epoch:
                 raise StartOver(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
-                is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, self._loading_s)
+                loading_s = max(self._loading_s, LOADING_S_PER_SERIES * self._layout.series)
+                is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, loading_s)
                 all_run = all(part.is_running for part in follower.parts())
                 mending_looks += 1
                 is_mending = follower.pipeline.is_mending and mending_looks < MENDING_LOOKS_MAX

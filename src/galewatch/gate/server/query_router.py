@@ -40,7 +40,7 @@ class QueryRouter:
         """Asks the dealer."""
         return (await self._ask([DEALER], method, request))[0]
 
-    async def fleet_series(self) -> int:
+    async def fleet_series(self) -> int | None:
         return await self.ask(FLEET_SERIES, None)
 
     async def live_series(self) -> int:

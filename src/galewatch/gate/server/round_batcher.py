@@ -8,7 +8,7 @@ No decision depends on where passes end.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection
 from itertools import islice
 
@@ -24,6 +24,8 @@ PASS_S = 2 * LogSettings.round_s
 """The time between beats. They fall on a grid of steady time, so that all gates fold at the same entry."""
 STEADY_POSITIONS_MIN = 1000
 """With fewer positions between two beats, waiting for the next saves too little."""
+PATCHES_FOR_A_PASS = 64
+"""A round with so many gets a pass of its own. Their senders wait for it, and it costs little beside them."""
 _EARLY_ROUND_S = LogSettings.round_s / 2
 """The leader ends a round sooner than this only for a write that somebody waits for."""
 _QUESTIONS_READ_MAX = 64
@@ -86,14 +88,15 @@ class RoundBatcher:
         are_only_marks = last.last < entries[0].first
         if are_only_marks and self._beats.positions >= STEADY_POSITIONS_MIN:
             return  # The next round will come soon, and they can go with that.
-        types = set(map(type_of, entries))
+        types = Counter(map(type_of, entries))
         is_on_a_beat, is_hurried = self._beats.take(last), self._note_haste(last, types)
         # Once two rounds fill a pass, a wait would only hold back the end of a round.
         is_steady = STEADY_POSITIONS_MIN <= self._beats.positions < self._positions_max
         self.is_due |= (
             is_on_a_beat
             or is_hurried
-            or not (is_steady and types <= _ROUTINE)
+            or not (is_steady and types.keys() <= _ROUTINE)
+            or types[b"change"] >= PATCHES_FOR_A_PASS
             or last.last - first.first >= self._positions_max
             or (b"report" in types and self._may_decide(entries))
         )

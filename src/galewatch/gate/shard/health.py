@@ -11,7 +11,7 @@ import numpy as np
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.matchers import compiled
 from galewatch.native.library import Integers
-from galewatch.native.table import HEALTHY
+from galewatch.native.table_reader import HEALTHY
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.pools import has_host_pools, pool_label
 from galewatch.policy.schema import Brake, Target

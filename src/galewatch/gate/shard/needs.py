@@ -89,6 +89,8 @@ class ShardNeeds:
         """Needs whose evidence must be read again."""
         self._voted: set[Need] = set()
         """Needs whose votes must be counted again in this step."""
+        self._polled = {need for need, watch in watches.items() if watch.poll.votes}
+        """Every need that has votes, and some that have had. Most watches have none."""
         self._retold: set[Need] = set()
         """Needs whose statuses go to the arbiter in this step, whether or not they seem to have changed."""
 
@@ -173,7 +175,10 @@ class ShardNeeds:
         watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
 
     def retell(self, need: Need) -> None:
-        """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""
+        """Sends the need's status to the arbiter in this step, even if it seems unchanged.
+
+        A new policy needs this: for a need with no watch, only the policy implies what the arbiter was told.
+        """
         self.due.add(need)
         self._retold.add(need)
 
@@ -190,10 +195,14 @@ class ShardNeeds:
             watch.patched_at = position
 
     def vote(self, need: Need, seat: str, vote: ReplicaVote, dated_from: float) -> None:
-        """`dated_from` is how new the samples were that its replica waited for."""
+        """Records a replica's vote, in place of its last one on this need.
+
+        `dated_from` is how new the samples were that the replica waited for.
+        """
         watch = self._watch(need)
         watch.poll.votes.pop(seat, None)
         watch.poll.votes[seat] = vote
+        self._polled.add(need)
         self._voted.add(need)
         if vote.act and not watch.may_be_reverted:
             self._note_support(need, watch)
@@ -206,9 +215,15 @@ class ShardNeeds:
         if (watch := self.watches.get(need)) and watch.poll.votes.pop(seat, None):
             self._voted.add(need)
 
-    def count_again(self) -> None:
-        """Other workers are voting now."""
-        self._voted.update(need for need, watch in self.watches.items() if watch.poll.votes)
+    def count_again(self, workers: set[str]) -> None:
+        """These workers have begun or ceased to vote. Among a hundred that are overloaded, some do so in most
+        rounds, so only the polls that this could change are counted."""
+        watches, dismissals = self.watches, self._shard.dismissals
+        for need in list(self._polled):
+            if not (watch := watches[need]).poll.votes:
+                self._polled.remove(need)
+            elif need in dismissals or watch.poll.depends_on(workers, watch.told.symptoms is not None):
+                self._voted.add(need)
 
     # The step
 
@@ -379,9 +394,10 @@ class ShardNeeds:
 
     def _forget(self, need: Need) -> None:
         poll = self.watches.pop(need).poll
+        self._polled.discard(need)
         if poll.round or poll.mood != "waiting":
             self._shard.asked.add(need)
 
     def _usual_status(self, need: Need) -> NeedStatus:
-        """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""
+        """Returns the status of a need with no watch. An undo's conditions are usually clear already."""
         return _PRESENT if need.kind in self._shard.usually_holding else QUIET

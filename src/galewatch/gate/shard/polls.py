@@ -87,6 +87,16 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
                 soonest = vote.began + VOTE_LASTS_S
         return soonest
 
+    def depends_on(self, workers: set[str], has_begun: bool) -> bool:
+        """Tells whether `count`, with no dismissal, could turn on whether these workers are voting.
+
+        It does if one of them has voted here, or if it must ask how many could: to weigh a cause, or to close
+        a round of an episode that `has_begun`.
+        """
+        if has_begun and self.mood != "settled" and len(self.votes) > 1:
+            return True
+        return any(vote.cause or vote.worker in workers for vote in self.votes.values())
+
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
         """Drops the votes that are too old, or whose group has lost its seat."""
         self.votes = {

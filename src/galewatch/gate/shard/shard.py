@@ -28,7 +28,7 @@ from galewatch.evidence.premises import Premises
 from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.need_status import QUIET, NeedStatus
-from galewatch.gate.news import HostsHeard, News, SilenceNews
+from galewatch.gate.news import HostsHeard, News, SilenceNews, repeated_services
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import symptom_checks
 from galewatch.gate.shard.health import health_by_rule
@@ -611,9 +611,9 @@ class Shard:
         if self._lines.places:
             self.examine(self._lines.take(self.observations.rations, time))
         if (sessions := self._roster.sessions(self._clock)) != common.sessions:
+            self._needs.count_again({worker for worker, _ in sessions.items() ^ common.sessions.items()})
             common.sessions = sessions
             self.forget_voters()
-            self._needs.count_again()
         statuses, tallies = self._needs.step(position)
         news = self.news(statuses)
         news.tallies = tallies
@@ -635,6 +635,7 @@ class Shard:
     def news(self, statuses: dict[Need, NeedStatus]) -> News:
         """These statuses, with the dismissals and polls that have changed since the last news."""
         news, table = News(self._clock.position, statuses), self._dismissals
+        news.repeated = repeated_services(statuses)
         if table.before:
             news.dismissals = {need: table.get(need) for need in sorted(table.before)}
             table.before.clear()
@@ -652,9 +653,7 @@ class Shard:
         world = self.observations.world
         ahead_s = min(HOSTS_EVERY_S, world.policy.unknown_after_s / 10)
         is_heard, is_silent = silence.hosts_heard(self.observations.tables, self.time + ahead_s)
-        silent = np.flatnonzero(is_silent)
-        names = dict(zip(silent.tolist(), world.named("host", silent), strict=True))
-        return HostsHeard(np.packbits(is_heard, bitorder="little").tobytes(), names)
+        return HostsHeard(*(np.packbits(bits, bitorder="little").tobytes() for bits in (is_heard, is_silent)))
 
     def _silence(self) -> SilenceNews:
         observations, time = self.observations, self.time

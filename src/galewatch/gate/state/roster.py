@@ -9,8 +9,8 @@ Invariants:
 - A group that moves is silent while its new worker loads beliefs. So zones take turns, and a group loses one
   voice at a time however many machines come or go at once.
 - In a large fleet a move makes its workers load afresh, for minutes. So loading never causes a move: a worker
-  that is starting or loading keeps its groups, and a zone that is loading is not balanced. In a smaller fleet
-  a machine that has fallen wholly silent gets no such patience, since a move keeps decisions in time.
+  keeps its groups while it shows progress, and a zone that is loading is not balanced.
+- A worker is blamed for not voting only while another of its zone is current. Else none would do better.
 """
 
 import heapq
@@ -34,14 +34,12 @@ STUCK_AFTER_S, STUCK_FOR_S = 60.0, 600.0
 """A worker that is heard for the first without voting loses them too. It may be its groups that it cannot
 bear, so it is given none for the second."""
 LOADS_MAX, LOADING_S_MAX = 3, 600.0
-"""The time in which a worker loads does not count towards being stuck, unless it has begun more often than
-the first, as in a crash loop. After the second, a worker no longer says that it is loading."""
+"""Each step of a worker's loading starts that time afresh, unless it has begun more often than the first, as
+in a crash loop. After the second, a worker no longer says that it is loading."""
 RESIZING_S_MAX = 10.0
 """After one machine has added workers, its zone waits so long for the others to do the same."""
 SHORT_FOR_S = 2.0
 """If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
-SLOW_LOADING_SERVICES = 200_000
-"""With more services than this, loading takes so long that no move could keep a decision in time."""
 TURN_S_MAX = 60.0
 """The longest that a zone's move waits for the workers of the last move to vote again, unless they load."""
 IMBALANCE_MAX = 1.25
@@ -74,7 +72,7 @@ class RosterWorker(msgspec.Struct):
     peak_load: int = 0
     """The sum of its groups' loads, and the greatest."""
     mute_steady: float = math.inf
-    """Since when it has been heard, and has not voted."""
+    """Since when it has been heard, and has neither voted nor got further with loading."""
     number: int = 0
     is_loading: bool = False
     """It lacks its beliefs about some of its groups. With no prefix, it lacks all."""
@@ -84,6 +82,11 @@ class RosterWorker(msgspec.Struct):
     """Counts its sessions since it last voted, or was given other groups."""
     resized_steady: float = -math.inf
     """For a machine's first worker: when it added others, if its zone has not been placed since."""
+    progress: int = 0
+    advanced_steady: float = -math.inf
+    """Its count of steps as last reported, and when that last rose."""
+    vouched_steady: float = -math.inf
+    """When its supervisor last found it starting, and at work."""
 
     def weigh(self, loads: dict[str, int]) -> None:
         own = [load for group, load in loads.items() if group in self.groups]
@@ -103,9 +106,23 @@ class RosterWorker(msgspec.Struct):
     def is_stuck(self, clock: Clock) -> bool:
         return clock.steady - self.mute_steady >= STUCK_AFTER_S
 
-    def hear(self, prefix: int, clock: Clock, is_loading: bool = False) -> None:
+    def is_advancing(self, clock: Clock) -> bool:
+        return clock.steady - self.advanced_steady < STUCK_AFTER_S
+
+    def is_vouched_for(self, clock: Clock) -> bool:
+        return clock.steady - self.vouched_steady < SILENT_AFTER_S
+
+    def note_progress(self, report: Report, clock: Clock) -> None:
+        if report.progress > self.progress:
+            self.advanced_steady = clock.steady
+            if report.is_loading and self.groups and self.joins <= LOADS_MAX:
+                self.mute_steady = clock.steady
+        self.progress = report.progress
+
+    def hear(self, prefix: int, clock: Clock, is_loading: bool, is_excused: bool) -> None:
+        """If it `is_excused`, the time since it was last heard does not count towards being stuck."""
         if not prefix:
-            if is_loading and self.joins <= LOADS_MAX and not self.is_stuck(clock):
+            if is_excused:
                 self.mute_steady += clock.steady - self.heard_steady
             self.mute_steady = min(self.mute_steady, clock.steady)
         elif self.groups or not 0 <= clock.steady - self.mute_steady - STUCK_AFTER_S < STUCK_FOR_S:
@@ -132,6 +149,8 @@ class Roster(msgspec.Struct):
     """Counts the changes to any worker's groups, and to any machine's crew."""
     short_steady: float = math.inf
     """Since when some group has been silent in most zones."""
+    current_steady: dict[int, float] = {}
+    """By zone: when any of its workers, even an idle one, last reported a fresh prefix."""
 
     @property
     def machines(self) -> list[Machine]:
@@ -181,8 +200,9 @@ class Roster(msgspec.Struct):
             return
         if not worker.is_heard(clock):
             self._await_others(worker, clock)
-        worker.session, worker.seq, worker.joins = join.session, 0, worker.joins + 1
-        worker.hear(0, clock, worker.is_starting)
+        is_excused = not self._is_current(worker.machine.zone, clock)
+        worker.session, worker.seq, worker.joins = join.session, 0, worker.joins + (not is_excused)
+        worker.hear(0, clock, worker.is_starting, is_excused)
         if not worker.number and 0 < join.crew != len(self.crew(join.worker)):
             self._resize(worker, min(join.crew, CREW_MAX), clock)
 
@@ -230,17 +250,31 @@ class Roster(msgspec.Struct):
 
     def hear(self, report: Report, clock: Clock) -> RosterWorker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""
-        worker = self.workers.get(report.worker)
-        if worker and worker.session is None:  # It is alive, though its gate has yet to tell it of the end.
-            worker.hear(0, clock, report.is_loading and not report.prefix)
-        if worker is None or worker.session != report.session or report.seq <= worker.seq:
+        if (worker := self.workers.get(report.worker)) is None:
+            return None
+        if not report.session:
+            worker.vouched_steady = clock.steady
+            return None
+        is_excused = not self._is_current(zone := worker.machine.zone, clock)
+        if report.is_cut_off and not is_excused:  # Gates do answer, so it is as good as silent.
+            return None
+        if worker.session is None:  # It is alive, though its gate has yet to tell it of the end.
+            worker.hear(0, clock, report.is_loading and not report.prefix, is_excused)
+        if worker.session != report.session or report.seq <= worker.seq:
             return None
         worker.seq = report.seq
-        worker.hear(report.prefix, clock, report.is_loading)
+        worker.hear(report.prefix, clock, report.is_loading, is_excused)
+        if not report.prefix:
+            worker.note_progress(report, clock)
+        elif clock.is_fresh(report.prefix):
+            self.current_steady[zone] = clock.steady
         if report.loads:
             self.loads.update(report.loads)
             worker.weigh(report.loads)
         return worker
+
+    def _is_current(self, zone: int, clock: Clock) -> bool:
+        return clock.steady - self.current_steady.get(zone, -math.inf) < SILENT_AFTER_S
 
     def in_session(self, name: str, session: str) -> RosterWorker | None:
         worker = self.workers.get(name)
@@ -250,22 +284,13 @@ class Roster(msgspec.Struct):
         """Of the workers that are voting."""
         return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
 
-    def give_up_on_silent(self, clock: Clock, services: int) -> bool:
+    def give_up_on_silent(self, clock: Clock) -> bool:
         """Call it about once a second. Returns whether groups must be placed now, for decisions to go on.
 
         After a pause of the log every worker seems silent. So it is the shortage that must last, and not the
-        silence. A worker that is starting may well be silent for seconds. It is spared while its machine is
-        heard, and always in a fleet so large that no other worker would be quicker.
+        silence.
         """
-        is_large = services > SLOW_LOADING_SERVICES
-        alive = {worker.machine.name for worker in self.workers.values() if worker.is_heard(clock)}
-        silent = [
-            worker
-            for worker in self.workers.values()
-            if worker.groups
-            and not worker.is_heard(clock)
-            and not (worker.is_starting and (is_large or worker.machine.name in alive))
-        ]
+        silent = [w for w in self.workers.values() if w.groups and not self._shows_life(w, clock)]
         is_short = len(silent) > ZONES // 2 and (
             max(Counter(group for worker in silent for group in worker.groups).values()) > ZONES // 2
         )
@@ -277,6 +302,15 @@ class Roster(msgspec.Struct):
         for worker in replaceable:
             worker.heard_steady = min(worker.heard_steady, clock.steady - GONE_AFTER_S - 1)
         return bool(replaceable)
+
+    def _shows_life(self, worker: RosterWorker, clock: Clock) -> bool:
+        """A worker that starts or loads may be too busy to speak for seconds, so its supervisor vouches.
+        Until it has a process, it lives by its machine's first worker, which is about to ask for one."""
+        if worker.is_heard(clock) or worker.is_vouched_for(clock):
+            return True
+        first = self.workers[worker.machine.name]
+        is_unborn = worker.is_awaited and worker.vouched_steady < worker.heard_steady
+        return is_unborn and not first.prefix and (first.is_heard(clock) or first.is_vouched_for(clock))
 
     def place(self, groups: list[str], clock: Clock) -> None:
         """Gives each group a replica in each zone, and moves as few as it can.
@@ -309,7 +343,8 @@ class Roster(msgspec.Struct):
 
     def _must_wait(self, zone: list[RosterWorker], group_count: int, clock: Clock) -> bool:
         """Returns whether a zone's workers are about to change, or are loading the groups that they have.
-        Groups that have lost their worker never wait."""
+        Groups that have lost their worker never wait. Nor does a machine that comes back before anybody has
+        loaded its groups, since the others may be unable to bear them."""
         present = [worker for worker in zone if not worker.is_gone(clock)]
         is_placed = any(worker.groups for worker in zone)
         if is_placed and sum(len(worker.groups) for worker in present) < group_count:
@@ -318,7 +353,11 @@ class Roster(msgspec.Struct):
             firsts = (worker for worker in present if not (worker.number or worker.machine.holds_log))
             are_all_resized = all(worker.resized_steady > -math.inf for worker in firsts)
             return not are_all_resized and clock.steady - resized_steady < RESIZING_S_MAX
-        return any(worker.groups and worker.is_starting and not worker.is_stuck(clock) for worker in present)
+        holders = [worker for worker in present if worker.groups]
+        has_newcomer = not {w.machine for w in _able(zone, clock)} <= {worker.machine for worker in holders}
+        if has_newcomer and not any(worker.prefix for worker in holders):
+            return False
+        return any(worker.is_starting and not worker.is_stuck(clock) for worker in holders)
 
     def _weights(self, groups: list[str]) -> dict[str, int]:
         self.loads = {group: self.loads.get(group, 0) for group in groups}
@@ -341,12 +380,13 @@ def _able(workers: list[RosterWorker], clock: Clock) -> list[RosterWorker]:
     process feeds any others, and so comes last of all.
 
     A zone that is gone altogether keeps its placement, for which its workers hold the beliefs. And if half
-    of it is stuck, on several machines, the fault is not theirs, and the rest could not bear their groups.
+    of it advances but does not catch up, on several machines, it is overloaded, and the rest could not bear
+    their groups.
     """
     up = [worker for worker in workers if not worker.is_gone(clock)]
-    stuck = [worker for worker in up if worker.is_stuck(clock)]
-    if 2 * len(stuck) < len(up) or len({worker.machine for worker in stuck}) == 1:
-        up = [worker for worker in up if not worker.is_stuck(clock)] or up
+    slow = [worker for worker in up if worker.is_stuck(clock) and worker.is_advancing(clock)]
+    is_overloaded = 2 * len(slow) >= len(up) and len({worker.machine for worker in slow}) > 1
+    up = [w for w in up if not w.is_stuck(clock) or (is_overloaded and w.is_advancing(clock))] or up
     up = up or [worker for worker in workers if worker.groups] or workers
     return [w for w in up if not w.machine.holds_log] or [worker for worker in up if worker.number] or up
 

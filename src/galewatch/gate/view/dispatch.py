@@ -145,7 +145,10 @@ class Dispatcher:
         )
 
     def in_force(self, machine: str) -> InForceShare:
-        """A reserve has a share in every action, since the workers may be unable to use the actuator."""
+        """Returns a machine's share of the actions that are in force.
+
+        A reserve has a share in every one, since the workers may be unable to use the actuator.
+        """
         view, groups = self._view, self._groups_of(machine)
         view.effects.refresh()
         own = view.effects.real_in_force()
@@ -211,7 +214,7 @@ class Dispatcher:
         return worker is not None and worker.machine.holds_log and not self._groups_of(machine)
 
     def _groups_of(self, machine: str) -> Collection[str]:
-        """Returns them as one set, which is made once for each placement."""
+        """Returns the groups on a machine as one set, which is made once for each placement."""
         if self._placed_for is not (workers := self._view.roster.workers):
             self._placed_for, self._placed = workers, {}
         if machine not in self._placed:

@@ -6,6 +6,8 @@ Decisions, actions, pages and controls come from the very rows that the marks vo
 Nothing here is stored. A gate that starts takes it from its arbiter's first outcome.
 """
 
+from operator import attrgetter
+
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
@@ -13,6 +15,7 @@ from galewatch.gate.decider.standings import Standings
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
+from galewatch.gate.report import EPISODES_PATH, episode_lines
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incidents import IncidentState
@@ -24,11 +27,13 @@ from galewatch.gate.view.incidents import IncidentIndex
 from galewatch.gate.view.known_standings import KnownStandings
 from galewatch.gate.view.mirror import Mirror, decode_rows
 from galewatch.gate.view_changes import CaseQuestion, ViewChanges
+from galewatch.packed_dict import PackedDict
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 _decode_heading = msgspec.json.Decoder(Heading).decode
 _decode_orders = msgspec.msgpack.Decoder(dict[int, bytes]).decode
+_decode_episodes = msgspec.msgpack.Decoder(dict[tuple[str, str], list[bytes]]).decode
 
 
 class _Memory(msgspec.Struct):
@@ -52,13 +57,15 @@ class GateView:
         memory, shares = msgspec.msgpack.decode(
             first.whole, type=tuple[_Memory, list[dict[str, TargetState]]]
         )
-        targets = {key: state for share in shares for key, state in share.items()}
         self.memory: _Memory = memory
-        self.targets: dict[str, TargetState] = targets
-        self._mirror = Mirror({"memory": memory, "arbiter": _State(targets)})
+        self.targets = PackedDict(TargetState, attrgetter("unfinished"))
+        for share in shares:
+            self.targets.update(share)
+        self._mirror = Mirror({"memory": memory, "arbiter": _State(self.targets)})
         self.clock, self.roster = Clock(), Roster()
         """The clock knows no recent entries, and the roster no loads."""
-        self.live = {act.id: act for state in self.targets.values() if (act := state.unfinished)}
+        states = (state for share in shares for state in share.values())
+        self.live = {act.id: act for state in states if (act := state.unfinished)}
         """The unfinished actions, by id."""
         self.questions: dict[Need, CaseQuestion] = {}
         """Those that say anything."""
@@ -131,6 +138,8 @@ class GateView:
         output.judged += rows.judged
         if orders := rows.put.get(ROWS_PATH):
             output.orders += _decode_orders(orders).values()
+        if episodes := rows.put.get(EPISODES_PATH):
+            output.episodes += episode_lines(_decode_episodes(episodes))
         if rows.decisions:  # A step's decisions have consecutive numbers, and one time.
             first = _decode_heading(rows.decisions[0])
             numbered = enumerate(rows.decisions, first.number)

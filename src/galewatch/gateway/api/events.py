@@ -1,4 +1,4 @@
-"""Evidence in, and the log out."""
+"""The HTTP routes that take events (`/v1/events`, `/v1/series`) and read the log (`/v1/head`, `/v1/log`)."""
 
 import asyncio
 import contextlib
@@ -51,6 +51,7 @@ from galewatch.log.ledger.ledger import bar, members_in
 from galewatch.policy.sites.stand_ins import STAND_IN
 
 NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
+LINES_SAMPLE_BYTES = 16 << 10
 LOG_LIMIT_MAX = 100_000
 LOG_PAGE_BYTES_MAX = 64 << 20
 
@@ -60,7 +61,12 @@ _lines = msgspec.json.Encoder()
 
 @routes.post("/v1/events")
 async def post_events(request: web.Request) -> web.Response:
-    """It waits for no barrier. The leader checks that the tokens and names were new enough, as it appends."""
+    """Stores one batch of events, and answers with its first position and its count.
+
+    It checks the token and numbers the series from this gateway's copies, without first asking the log
+    whether those are current. The leader checks that as it appends (`log/ledger/basis.py`). If they were too
+    old, the gateway refreshes them and tries once more.
+    """
     await authorize_for_now(request, "send")
     sender = authorize_sender(request)
     backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
@@ -100,7 +106,7 @@ async def post_events(request: web.Request) -> web.Response:
             raise InvalidInput("the body holds no event")
         batch = FrameBatch(len(rows.series), producer, seq, digest)
         try:
-            stored = await intake.store_rows(sender, rows, batch, len(body), basis)
+            stored = await intake.store_rows(sender, rows, batch, len(body), basis, turn)
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if not (stored := await first_answer(basis)):
                 raise
@@ -108,7 +114,11 @@ async def post_events(request: web.Request) -> web.Response:
         return BatchStored(stored.first, batch.count - count_copies(rows.kinships))
 
     async def first_answer(basis: Basis) -> BatchStored | None:
-        """For a batch that earlier names may have let in. None means that no copy is stored, or will be."""
+        """Returns the answer to an earlier copy of a batch that is now refused.
+
+        That copy may have been stored under an older policy or inventory. None means that no copy is stored,
+        or will be.
+        """
         if producer is None:
             return None
         bars = [bar(producer, seq, digest)]
@@ -121,7 +131,10 @@ async def post_events(request: web.Request) -> web.Response:
 
     with intake.room_for(sender, len(body)):
         columns, is_current = Columns(body, bits) if bits else None, False
+        turn = await intake.turn_to_parse(sender, lambda: columns.count if columns else _guess_lines(body))
         try:
+            if turn and request.transport is None:  # Most likely another gateway has stored a copy.
+                raise Unavailable("its sender has stopped waiting")
             stored = await store(columns)
         except Outdated:
             await check_tokens(request)
@@ -131,10 +144,18 @@ async def post_events(request: web.Request) -> web.Response:
                 is_current = True
             backend.names.is_stuck = not is_current
             stored = await store(columns)
+        finally:
+            intake.give_back(turn)
     intake.crowding.answered(producer, time.monotonic() - began)
     if producer is None:
         request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
+
+
+def _guess_lines(body: bytes) -> int:
+    """Estimates a body's lines from its start. Counting them all takes half as long as parsing them."""
+    sampled = min(len(body), LINES_SAMPLE_BYTES)
+    return max(1, body.count(b"\n", 0, sampled) * len(body) // max(1, sampled))
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):

@@ -20,6 +20,7 @@ from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.records import Role
+from galewatch.gate.report import TrustReport
 from galewatch.gate.state.incident_views import IncidentView
 from galewatch.gate.view.listings import Listing
 from galewatch.gateway.api import (
@@ -47,7 +48,14 @@ from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch
 from galewatch.policy.parse import POLICY_BYTES_MAX
 from galewatch.policy.schema import Policy
 
-LINES = "application/x-ndjson"
+LINES, YAML = "application/x-ndjson", "application/yaml"
+_AS_BYTES = {
+    "application/octet-stream": {
+        "schema": {"type": "string", "format": "binary", "description": "The same, as plain bytes."}
+    }
+}
+"""Generators of clients leave out a body whose type they do not know. The routes that are offered in this
+form take a request of any type."""
 
 routes = web.RouteTableDef()
 
@@ -94,7 +102,7 @@ def _read(
 
 _REMOTE_WRITE = (Body(media=PROTOBUF, bytes_max=limits.REMOTE_WRITE_BYTES_MAX),)
 _OTLP = Body(media=PROTOBUF, bytes_max=limits.OTLP_BYTES_MAX), Body(bytes_max=limits.OTLP_BYTES_MAX)
-_FROM = "integer", "The first position. The default is 1."
+_FROM = "integer", "The first position. By default, the oldest that is kept."
 _REPLACES = {"replaces": ("integer", "The version that this was made against. It must be given.")}
 _SITE = {"site": ("string", "The site whose own names the request uses. An unknown one gets 400.")}
 _NUMBERED = {
@@ -161,6 +169,11 @@ OPERATIONS = {
         of=("string", "host, tenant or service, if the id is not enough."),
     ),
     "GET /v1/outcomes": _read("How often each kind of action ran and helped", decisions.Tallies),
+    "GET /v1/report": _read(
+        "What the agent did and would have done, for each kind",
+        TrustReport,
+        since=("string", "Only from then on: a Unix time, a duration like 7d, or an RFC 3339 time."),
+    ),
     "GET /v1/samples": _read(
         "A target's samples, going back from the newest",
         samples.Lines,
@@ -207,7 +220,7 @@ OPERATIONS = {
     "POST /v1/hold": _order("Keep actions off a target, or all that match", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold or a veto that was placed by `prefix`", controls.ReleaseOrder),
     "POST /v1/mode": _order(
-        "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
+        "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.ModeSet
     ),
     "POST /v1/actions": _order("Take an action yourself", decisions.OwnAction, Decision),
     "POST /v1/actions/{id}/approve": _order(
@@ -259,7 +272,7 @@ OPERATIONS = {
     "PUT /v1/policy": Operation(
         "operate",
         "Replace the policy",
-        (Body(Policy, "application/yaml", POLICY_BYTES_MAX),),
+        (Body(Policy, YAML, POLICY_BYTES_MAX),),
         Body(configuration.Applied),
         _REPLACES,
     ),
@@ -341,24 +354,41 @@ def describe() -> dict[str, Any]:
     paths: dict[str, dict[str, Any]] = {}
     for route, operation in OPERATIONS.items():
         method, path = route.split()
-        paths.setdefault(path, {})[method.lower()] = _describe(operation, path, schemas)
+        paths.setdefault(path, {})[method.lower()] = _describe(operation, method, path, schemas)
     return {
         "openapi": "3.1.0",
         "info": {"title": "Galewatch", "version": "1", "description": "Any machine answers any request."},
         "paths": paths,
         "components": {
-            "schemas": components,
+            "schemas": _plainer(components),
             "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
         },
     }
 
 
-def _describe(operation: Operation, path: str, schemas: dict[Any, dict[str, Any]]) -> dict[str, Any]:
+def _plainer(schema: Any) -> Any:
+    """Leaves out a tuple's `items: false`, which `maxItems` implies and generators of clients refuse."""
+    if isinstance(schema, dict):
+        return {name: _plainer(part) for name, part in schema.items() if (name, part) != ("items", False)}
+    return list(map(_plainer, schema)) if isinstance(schema, list) else schema
+
+
+def _operation_id(method: str, path: str) -> str:
+    """Names a generated client's function, such as `post_actions_by_id_approve`."""
+    words = re.findall(r"\w+", path.replace("/v1/", "/").replace("{", "by_"))
+    return "_".join([method.lower(), *(words or ["console"])])
+
+
+def _describe(
+    operation: Operation, method: str, path: str, schemas: dict[Any, dict[str, Any]]
+) -> dict[str, Any]:
     def answer(meaning: str, body: Body) -> dict[str, Any]:
-        return {"description": meaning, "content": {body.media: {"schema": schemas[body.shape]}}}
+        as_bytes = {} if body.media == JSON or body.media.startswith("text/") else _AS_BYTES
+        return {"description": meaning, "content": {body.media: {"schema": schemas[body.shape]}, **as_bytes}}
 
     gives = operation.gives
     described = {
+        "operationId": _operation_id(method, path),
         "summary": operation.summary,
         "security": [{"token": [operation.role]}] if operation.role else [],
         "parameters": [
@@ -376,7 +406,9 @@ def _describe(operation: Operation, path: str, schemas: dict[Any, dict[str, Any]
     }
     if operation.takes:
         content = {b.media: {"schema": schemas[b.shape], "x-bytes-max": b.bytes_max} for b in operation.takes}
-        described["requestBody"] = {"content": content}
+        described["requestBody"] = {
+            "content": content | (_AS_BYTES if content.keys() & {LINES, YAML} else {})
+        }
     return described
 
 

@@ -71,20 +71,25 @@ async def post_token(request: web.Request) -> web.Response:
     signed, rights, tokens = signature(request, given, "admin"), _rights_in(given), backend.tokens
     key = signed.pop("key")
 
-    def made_from(*parts: str) -> tuple[str, Grant]:
+    def made_from(rights: list[Right], *parts: str) -> tuple[str, Grant]:
         """A repeat must show the same token, so it follows from the key, which is then not logged."""
         token = base64.urlsafe_b64encode(derived(request, key, given.name, *parts)).decode().rstrip("=")
         fields = {"expires_s": given.expires_s, "key": token_digest(key), **signed}
         return token, Grant.of(given.name, token_digest(token), rights, **fields)
 
-    token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
-    if tokens.table.receipt_for(grant) is None:
+    def each_making(rights: list[Right]) -> list[tuple[str, Grant]]:
+        oldest = _, grant = made_from(rights)  # Up to 0.6.0 the key and the name alone made it.
         # Another request, or the same one after a recovery, must not bring a revoked token back.
         lifetime = [] if given.expires_s is None else [str(given.expires_s)]
         roles = *grant.roles_of_0_9, *map(str, grant.later_rights)
-        token, grant = made_from(
-            str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
-        )
+        parts = str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
+        return [oldest, made_from(rights, *parts)]
+
+    # It may repeat an order from before an upgrade, when `operate` meant today's `admin`.
+    as_of_0_9 = [Right("admin") if right == Right("operate") else right for right in rights]
+    today = each_making(rights)
+    repeats = (one for one in today + each_making(as_of_0_9) if tokens.table.receipt_for(one[1]) is not None)
+    token, grant = next(repeats, today[-1])
     if grant.later_rights:
         await check_members_keep_rights(backend)
     check_generation(request, grant)

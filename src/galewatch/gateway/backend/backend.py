@@ -46,6 +46,8 @@ LOG_PAGES_AT_ONCE = 4
 LARGE_ANSWERS_AT_ONCE = 8
 WARN_EVERY_S = 60.0
 REVIEW_UNMATCHED_EVERY_S = 1.0
+REVIEWED_PER_S, REVIEW_REST_S_MAX = 3000, 5
+"""A review of so many names puts the next off by a second. Most come when patches are late in an overload."""
 UNLISTED = "has been removed from the cluster, or has yet to be added"
 _TIMER_EARLY_S = 0.002
 """A timer may be this early. Without the allowance, a quick chore would run twice for one beat."""
@@ -140,6 +142,7 @@ class Backend:
     async def watch_unmatched(self) -> NoReturn:
         while True:
             await next_beat(REVIEW_UNMATCHED_EVERY_S)
+            await asyncio.sleep(min(self.unmatched.last_reviewed // REVIEWED_PER_S, REVIEW_REST_S_MAX))
             with contextlib.suppress(Unavailable):
                 if self.unmatched.has_suspects:
                     await self.catch_up(numbers=True)
@@ -210,7 +213,7 @@ class Backend:
         while self.local_machine.machine.holds_log and not await self._notifier.wait(
             lambda: self.configured, turn_s
         ):
-            turn_s = each_s * ZONES
+            turn_s = FOUNDING_TURN_S  # A log or a gate that falters must not cost it its turn.
             try:
                 head = await self.log.barrier()
                 if not unsent and edited_at != (edited_at := head.latest.edit):
@@ -218,6 +221,7 @@ class Backend:
                     continue  # Another member is streaming the inventory.
                 await self.gates.ask(api.REACH, head.index)
                 if (await self.gates.ask(api.STATUS, None)).version == 0:
+                    turn_s = each_s * ZONES
                     unsent = unsent or deque(await self._founding_records())
                     await founding.send(unsent, self.gates)
             except Unavailable:

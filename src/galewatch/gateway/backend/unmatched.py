@@ -76,7 +76,8 @@ class Unmatched:
     """Each signal has room of its own, so that a crowd of one hides nothing of another."""
 
     def __init__(self) -> None:
-        self.events = 0
+        self.events = self.last_reviewed = 0
+        """The second counts the names that the last review looked up."""
         self._suspects = defaultdict[str, Counter[Name]](Counter)
         """Unknown to the gateway's copy of the names, which may be a moment old."""
         self._packed = Counter[bytes]()
@@ -121,7 +122,7 @@ class Unmatched:
     def review(self, are_unknown: AreUnknown, now: float, patience_s: float) -> list[Example]:
         """`are_unknown` must be up to date. Returns one that has lasted and goes on, for each such signal."""
         self._unpack()
-        lasting, self._recent = dict[str, Example](), []
+        lasting, self._recent, self.last_reviewed = dict[str, Example](), [], 0
         for signal, followed in list(self._followed.items()):
             suspects = self._suspects.pop(signal, Counter())
             _forget(followed, now - FORGOTTEN_AFTER * patience_s, len(followed))
@@ -129,6 +130,7 @@ class Unmatched:
             _forget(followed, now - patience_s, len(followed) - room_for_new)
             _forget(followed, now, min(len(followed) - room_for_new, DISPLACED_MAX))
             names = list(dict.fromkeys([*suspects, *islice(reversed(followed), SHOWN_MAX)]))
+            self.last_reviewed += len(names)
             keys: list[Key] = [(signal, service, host, tenant) for service, host, tenant, _ in names]
             for name, is_unknown in zip(names, are_unknown(keys, [name[3] for name in names]), strict=True):
                 if not is_unknown:

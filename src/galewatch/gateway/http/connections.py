@@ -8,8 +8,10 @@ here: see `transfers.py`.
 import asyncio
 import contextlib
 import resource
+import select
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from typing import cast
 
@@ -26,7 +28,9 @@ HEADERS_PATIENCE_S = 60.0
 """From a request's first byte, or from a new connection's start."""
 READ_AHEAD_BYTES = 64 << 10
 """The server stops reading a body at twice this, until its route takes some."""
-_BACKLOG, _ACCEPTED_AT_ONCE = 4096, 64
+_BACKLOG, _ACCEPTED_AT_ONCE = 4096, 8
+_CPU_S_PER_ACCEPT = 0.01
+"""A handshake takes about a third of this. A turn of the loop begins one, and more only after long turns."""
 _STORING_PER_OTHER = 32
 _FRAMING_BYTES = 16
 """Allowed for each line of a request's head, besides its words."""
@@ -58,6 +62,7 @@ class Connections:
         self.unread_bytes = self._tls_bytes = 0
         self.awaited_bytes = 0
         """The whole sizes of the requests that have begun to arrive on the express path."""
+        self._accepted_at_cpu_s = 0.0
 
     def __len__(self) -> int:
         return len(self._idle) + len(self._busy) + len(self._storing)
@@ -79,14 +84,20 @@ class Connections:
         # The loop's own server would hide each connection until its handshake ended, if it ever did.
         def accept(listener: socket.socket) -> None:
             with contextlib.suppress(OSError):  # No more are waiting, or one has gone already.
-                for _ in range(_ACCEPTED_AT_ONCE):
-                    accepted, _ = listener.accept()
-                    self._kind(self, http()).shake_hands(accepted, tls)
+                for _ in range(self._handshakes_due()):
+                    self._kind(self, http()).shake_hands(_accept_one_that_waits(listener), tls)
 
         for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
             listener = socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=True)
             listener.setblocking(False)
             loop.add_reader(listener, accept, listener)
+
+    def _handshakes_due(self) -> int:
+        """A request takes a dozen turns of the loop, so a crowd of handshakes in each would make it take
+        seconds. Its sender would then try another gateway too, which takes a further handshake."""
+        due = min(int((time.thread_time() - self._accepted_at_cpu_s) / _CPU_S_PER_ACCEPT), _ACCEPTED_AT_ONCE)
+        self._accepted_at_cpu_s = time.thread_time()
+        return max(1, due)
 
     def add(self, connection: "HttpConnection") -> None:
         """A new one always gets in, since it may bring a stop."""
@@ -138,6 +149,16 @@ class Connections:
         self._leave_crowd(connection)
         self.unread_bytes -= self._holding.pop(connection, 0)
         self._tls_bytes -= self._tls_buffers.pop(connection, 0)
+
+
+def _accept_one_that_waits(listener: socket.socket) -> socket.socket:
+    """Closes those whose clients gave up in the backlog, since no handshake with them could end."""
+    while True:
+        accepted, _ = listener.accept()
+        (hang_ups := select.poll()).register(accepted, select.POLLRDHUP)
+        if not hang_ups.poll(0):
+            return accepted
+        accepted.close()
 
 
 class HttpConnection(asyncio.Protocol):

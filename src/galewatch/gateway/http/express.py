@@ -63,6 +63,8 @@ class _Request(dict[object, object]):
     headers: CIMultiDict[str]
     content_length: int
     remote: str | None
+    transport: asyncio.Transport | None
+    """None once the connection has been lost."""
 
 
 class _Arriving(NamedTuple):
@@ -84,6 +86,7 @@ class ExpressConnection(HttpConnection):
         self._app, self._routes, self._remote = app, routes, None
         self._arriving: _Arriving | None = None
         self._answering: asyncio.Task[None] | None = None
+        self._answered: _Request | None = None
         self._body_timer: asyncio.TimerHandle | None = None
         self._kept, self._kept_bytes = list[bytes](), 0
         """Of the request that is arriving, or those behind the one being answered. Charged as unread."""
@@ -95,6 +98,11 @@ class ExpressConnection(HttpConnection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._remote = (transport.get_extra_info("peername") or [None])[0]
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._answered is not None:
+            self._answered.transport = None
+        super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
         if self._servers_bytes or self._server_is_busy:
@@ -192,6 +200,7 @@ class ExpressConnection(HttpConnection):
         self._end_deadline()
         # This ends the server's timer, which would close a connection that seems to it to be idle.
         cast(web.RequestHandler, self._http).keep_alive(True)
+        self._answered, arriving.request.transport = arriving.request, self._transport
         self._answering = asyncio.create_task(self._answer(arriving))
 
     async def _answer(self, arriving: _Arriving) -> None:
@@ -202,7 +211,7 @@ class ExpressConnection(HttpConnection):
             self.cut_off()
             raise
         finally:
-            self._answering = None
+            self._answering = self._answered = None
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write(encoded)
             self._connections.mark(self, busy=False)

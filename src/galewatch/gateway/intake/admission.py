@@ -8,6 +8,7 @@ Each batch of evidence and each patch has one `Cost`, and is classified once:
 
 An order does not come here at all, so nothing holds up a stop.
 
+Lines and columns that must wait do so before they are parsed, with a cost that is guessed from their number.
 No request waits for more than `WAIT_S_MAX`, and none passes an earlier one of its own sender.
 """
 
@@ -37,6 +38,8 @@ TEXT_BYTES_PER_S, TEXT_CREDIT_S = 500_000, 60.0
 HELD_BYTES_MAX, HELD_BYTES_RESERVED = 96 << 20, 16 << 20
 """For bodies, from their last byte to their answer. The second is more room for small senders only."""
 HELD_BYTES_EACH = 4096
+_GOLDEN_RATIO = 1.6180339887
+"""The fractions of its multiples are spread evenly."""
 
 OVERLOADED = "overloaded: the cluster is taking as much as it can decide on in time"
 NO_MEMORY = "overloaded: too many requests are waiting to be stored"
@@ -69,7 +72,7 @@ class Admission:
         self._arrivals, self._queues = deque[Ticket](), dict[Hashable, deque[Ticket]]()
         """The tickets that wait, in the order of their coming and by sender."""
         self._turns: list[tuple[int, int, deque[Ticket]]] = []
-        """A heap of the queues, for fair queueing. A turn is the work that its sender will then have had."""
+        """A heap of the queues, for fair queueing. A turn counts the work that its sender has had."""
         self._work_had: dict[Hashable, int] = {}
         self._turn, self._numbers = 0, itertools.count()
         self._passed_over: set[Hashable] = set()
@@ -122,6 +125,24 @@ class Admission:
             if not self._statement_shares[role].take(sender, round(work_s * work_per_s), now)
         }
 
+    def is_full(self, now: float) -> bool:
+        return bool(self._queues) or not self.window.has_room(0, now)
+
+    def may_be_small(self, sender: Hashable, events: int, now: float) -> bool:
+        return self._shares.has_room(sender, events, now) and sender not in self._queues
+
+    def correct(self, ticket: Ticket, cost: Cost, now: float) -> None:
+        """Charges the real cost of a request that was admitted at a guess. It may still refuse its text."""
+        sender, more = ticket.sender, cost.work - ticket.work
+        if cost.text_bytes and not self._take_text(sender, cost.text_bytes, now):
+            ticket.refusal = TOO_MUCH_TEXT.format(self._text_bytes_per_s / 1e6)
+            return
+        self._shares.note_more(sender, more + cost.detail_bytes // DETAIL_BYTES_PER_SAMPLE)
+        self.window.admit(more, now, is_paced=True)
+        if sender in self._work_had:
+            self._work_had[sender] += more
+        ticket.work = cost.work
+
     def admit(self, sender: Hashable, cost: Cost, now: float) -> Ticket:
         """If the ticket waits, a later call of `settle` returns it."""
         size = cost.work + cost.detail_bytes // DETAIL_BYTES_PER_SAMPLE
@@ -164,7 +185,8 @@ class Admission:
             if queue:
                 settled.append(ticket := self._end_wait(queue, now))
                 window.admit(ticket.work, now, is_paced=True)
-                self._turn = self._work_had[ticket.sender] = max(self._turn, turn)
+                self._turn = max(self._turn, turn)
+                self._work_had[ticket.sender] = max(self._turn, self._work_had[ticket.sender] + ticket.work)
                 self._passed_over.discard(ticket.sender)
                 if queue:
                     self._give_turn(ticket.sender)
@@ -180,9 +202,9 @@ class Admission:
             self._passed_over.clear()
         return settled
 
-    def observe(self, decisions_owed: int, now: float) -> None:
-        """The window's oldest probe has been folded, and the gates have so many slots open."""
-        self.window.observe(decisions_owed, now)
+    def observe(self, decisions_owed: int, busy_share: float, now: float) -> None:
+        """As `FoldWindow.observe`."""
+        self.window.observe(decisions_owed, busy_share, now)
         self._resize_reserve()
         paid = self._text_paid_at.items()
         self._text_paid_at = {sender: paid_at for sender, paid_at in paid if paid_at > now - TEXT_CREDIT_S}
@@ -193,8 +215,15 @@ class Admission:
         self._shares.resize(min(max(LEAST_PER_S, reserve), RESERVE_PER_S))
 
     def _give_turn(self, sender: Hashable) -> None:
-        queue = self._queues[sender]
-        heapq.heappush(self._turns, (self._work_had[sender] + queue[0].work, next(self._numbers), queue))
+        """The turn falls at an evenly drawn point of the request's work.
+
+        Were it at the end, a request larger than a sender's share of `WAIT_S_MAX` would always be refused,
+        and its sender would start afresh at the next gateway. This way its chance is that share over its
+        size, so it gets its share wherever it goes.
+        """
+        queue, number = self._queues[sender], next(self._numbers)
+        turn = self._work_had[sender] + round(queue[0].work * (number * _GOLDEN_RATIO % 1))
+        heapq.heappush(self._turns, (turn, number, queue))
 
     def _end_wait(self, queue: deque[Ticket], now: float) -> Ticket:
         (ticket := queue.popleft()).is_waiting = False

@@ -34,6 +34,7 @@ NEW_VERSION_S = 50e-6
 VARIANT_S = 0.7e-6
 """A fact takes this much more for each variant that its series has."""
 _VARIANT_BITS = 64
+_RECENT_WEIGHT = 1 / 16
 
 POD_BUCKET_BITS = 22
 PODS_MARKED_MAX = 1 << (POD_BUCKET_BITS - 2)
@@ -88,7 +89,12 @@ class CostEstimator:
         self._variants = defaultdict[int, int](int)
         """For each series of facts, a bit for each hash of labels."""
         self._versions: dict[int, int] = {}
+        self._recent_work = self._recent_events = 1.0
         self._forget_pods()
+
+    def guess(self, events: int) -> int:
+        """Returns the work of so many events that have yet to be parsed, if they are like the last ones."""
+        return round(events * self._recent_work / self._recent_events)
 
     def estimate(self, rows: Rows, signals: Mapping[str, Signal]) -> Estimate:
         new_pods, named_bytes = self._new_pods_in(rows), len(rows.packed_details)
@@ -102,6 +108,8 @@ class CostEstimator:
             max(0, named_bytes - NAME_BYTES * len(rows.series)),
             statements_s,
         )
+        self._recent_work += (cost.work - self._recent_work) * _RECENT_WEIGHT
+        self._recent_events += (max(1, len(rows.series)) - self._recent_events) * _RECENT_WEIGHT
         return Estimate(cost, statements, versions, new_pods)
 
     def note_stored(self, estimate: Estimate) -> None:

@@ -14,7 +14,7 @@ import math
 import secrets
 import time
 from collections import deque
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 from typing import NoReturn
 
@@ -79,7 +79,7 @@ class _Queued(msgspec.Struct, frozen=True):
 
     @property
     def footing(self) -> tuple[int, int, int, bool]:
-        """What all of a frame's batches must share."""
+        """Returns what must be equal for two batches to share a frame."""
         return self.rows.epoch, self.basis.generation, self.basis.tokens_index, self.basis.is_ageless
 
 
@@ -100,6 +100,7 @@ class Intake:
         self._backend = backend
         self.admission, self.watcher, self._estimator = Admission(), FoldWatcher(backend), CostEstimator()
         self.crowding, self._serial_senders = Crowding(), SerialSenderDetector(time.monotonic)
+        self._serial_patchers = SerialSenderDetector(time.monotonic)
         self._lanes = {(resend, wordy): _Lane(resend) for resend in (False, True) for wordy in (False, True)}
         self._last_of_producer: dict[str, tuple[_Lane, deque[_Queued], _Queued]] = {}
         self._turns: dict[Ticket, asyncio.Future[None]] = {}
@@ -110,10 +111,11 @@ class Intake:
     def resize(self, series: int, machines: int, gateways_here: int) -> None:
         self.gateways_here, gateways = gateways_here, machines * gateways_here
         self._departures.resize(gateways)
+        self._serial_patchers.resize(gateways)
         self.admission.resize(series, gateways)
 
     def check_room(self, sender: Hashable, size: int = 0) -> None:
-        """Raises if there is none now. Asking before a body is read saves reading it in vain."""
+        """Raises `Unavailable` if there is no room for the body. Asking first saves reading it in vain."""
         if refusal := self.admission.refusal_unread(sender, size, time.monotonic()):
             raise Unavailable(refusal)
 
@@ -127,10 +129,36 @@ class Intake:
         finally:
             self.admission.release(size)
 
+    async def turn_to_parse(self, sender: Hashable, count_events: Callable[[], int]) -> Ticket | None:
+        """Waits for the turn of a body that cannot go in now, so that one which is refused is never parsed.
+
+        Give the ticket to `store_rows`, and afterwards in any case to `give_back`.
+        """
+        admission, now = self.admission, time.monotonic()
+        if not admission.is_full(now) or admission.may_be_small(sender, events := count_events(), now):
+            return None
+        return await self._admit(sender, Cost(self._estimator.guess(events)))
+
+    def give_back(self, turn: Ticket | None) -> None:
+        """Frees whatever room the ticket still holds."""
+        if turn:
+            self.admission.window.note_failed(turn.work)
+            turn.work = 0
+
     async def store_rows(
-        self, sender: Hashable, rows: Rows, batch: FrameBatch, size: int, basis: Basis | None = None
+        self,
+        sender: Hashable,
+        rows: Rows,
+        batch: FrameBatch,
+        size: int,
+        basis: Basis | None = None,
+        turn: Ticket | None = None,
     ) -> BatchStored:
-        """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
+        """Has one request's rows admitted, queues them for a frame, and waits for the log's answer.
+
+        `basis` says how new the tokens and names were when the rows were numbered, and defaults to the
+        backend's present one. Raises `Outdated` if the leader finds that too old.
+        """
         backend, basis = self._backend, basis or self._backend.basis
         signals = backend.settings.policy.signals if rows.details else {}
         estimate = self._estimator.estimate(rows, signals)
@@ -144,7 +172,7 @@ class Intake:
         if estimate.statements:
             await self._await_leaders_turn(sender, estimate.cost, batch)
         with self._serial_senders.request(sender) as is_hurried:
-            ticket = await self._admit(sender, estimate.cost)
+            ticket = self._use(turn, estimate.cost) or await self._admit(sender, estimate.cost)
             answer, now = asyncio.get_running_loop().create_future(), time.monotonic()
             queued = _Queued(
                 rows, batch, estimate.cost, size, ticket.is_small, is_hurried, basis, now, answer
@@ -173,13 +201,13 @@ class Intake:
     ) -> OrderAnswer:
         """Returns the gates' answer. It may raise `Outdated`, if the tokens change meanwhile."""
         gates, basis = self._backend.gates, self._backend.tokens.basis
-        with self._serial_senders.request((sender, producer)) as is_hurried:
+        with self._serial_patchers.request((sender, producer)) as is_hurried:
             work = (await self._admit(sender, cost_of_patch(size))).work
             try:
                 if is_hurried:
                     self._departures.stay_awake()
                 else:
-                    await self._departures.next()
+                    await self._departures.before_the_next_nap()
                 appended = await gates.append(record, resend=resend, basis=basis, is_hurried=is_hurried)
             except BaseException:
                 self.admission.window.note_failed(work)
@@ -207,6 +235,20 @@ class Intake:
             if await self._notifier.wait(lambda: not window.probes or window.probes[0].time > began, STALE_S):
                 return
         raise Unavailable(OVERLOADED)
+
+    def _use(self, turn: Ticket | None, cost: Cost) -> Ticket | None:
+        """Spends the ticket that a body got before it was parsed, at the body's real cost.
+
+        Returns None if the body must still be admitted: it had no ticket, or has proved to be huge.
+        """
+        if not (turn and turn.work) or cost.work > max(turn.work, self.admission.window.largest):
+            self.give_back(turn)
+            return None
+        self.admission.correct(turn, cost, time.monotonic())
+        if turn.refusal:
+            raise Unavailable(turn.refusal)
+        turn.work = 0  # The frame answers for it now.
+        return turn
 
     async def _admit(self, sender: Hashable, cost: Cost) -> Ticket:
         ticket = self.admission.admit(sender, cost, time.monotonic())
@@ -271,7 +313,7 @@ class Intake:
                 now = time.monotonic()
                 progress = await self.watcher.ask([(probe.log_index, now - probe.time) for probe in probes])
                 while probes and probes[0].log_index <= progress.log_index:
-                    self.admission.observe(progress.decisions_owed, time.monotonic())
+                    self.admission.observe(progress.decisions_owed, progress.busy_share, time.monotonic())
                 self._settle()
                 self._notifier.notify()
 

@@ -1,4 +1,4 @@
-"""Tells a gateway how far most zones' gates and workers have folded the log.
+"""Tells a gateway how far most zones' gates and workers have folded the log, and how busy they were.
 
 In each zone only the member's first gateway asks gates and feeders. The zone's other gateways ask that one,
 which joins the probes that began together. So the calls that a gate gets do not grow with the gateways.
@@ -17,7 +17,7 @@ from galewatch.cluster.config import ZONES, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.intake.window import AIM_S, PROBE_GAP_S
+from galewatch.gateway.intake.window import AIM_S, BUSY, PROBE_GAP_S
 from galewatch.notifier import Notifier
 from galewatch.replica.api import ABSORBED
 from galewatch.wire.rpc import Link, Method, NotSent, Server
@@ -44,6 +44,8 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     log_index: int
     decisions_owed: int = 0
     """The open slots. They are counted only while the gates are behind."""
+    busy_share: float = 1.0
+    """How much of that entry's way the busiest stage had work, in the zone that completed the majority."""
 
 
 FOLDED: Method[ProbeAges, Progress] = Method("gateway.folded", ProbeAges, Progress)
@@ -60,7 +62,7 @@ class FoldWatcher:
         self._reached_at = self._alone_until = 0.0
         self._down: set[int] = set()
         self._quickest = {(backend.local_machine.machine.zone + step) % ZONES for step in range(MAJORITY)}
-        self._slow_questions = 0
+        self._slow_questions, self._busy_share = 0, 1.0
 
     async def ask(self, probes: ProbeAges) -> Progress:
         local_machine = self._backend.local_machine
@@ -94,11 +96,11 @@ class FoldWatcher:
                     await self._notifier.wait(is_folded, api.WAIT_S - OTHER_ZONES_AFTER_S)
                 finally:
                     self._slow_questions -= 1
-            folded = self._folded
+            folded, busy_share = self._folded, self._busy_share
         finally:
             self._questions.remove(question)
-        is_behind = folded >= oldest and age_s + time.monotonic() - now > AIM_S
-        return Progress(folded, await self._count_open_slots() if is_behind else 0)
+        is_behind = folded >= oldest and age_s + time.monotonic() - now > AIM_S and busy_share >= BUSY
+        return Progress(folded, await self._count_open_slots() if is_behind else 0, busy_share)
 
     @property
     def _folded(self) -> int:
@@ -129,8 +131,11 @@ class FoldWatcher:
             (beat, index), asked_at = wanted, time.monotonic()
             self._beats_asked[zone].add(beat)
             try:
-                await self._link(zone, Port.GATE).call(api.REACH, index, PATIENCE_S)
-                await self._await_workers(zone, index)
+                gate = self._link(zone, Port.GATE)
+                busy_share = await gate.call(
+                    api.BUSY_UNTIL, (index, asked_at - beat * PROBE_GAP_S), PATIENCE_S
+                )
+                busy_share = max(busy_share, await self._await_workers(zone, index, beat * PROBE_GAP_S))
             except Unavailable as error:
                 if zone not in self._down and _is_down(error, asked_at):
                     self._down.add(zone)
@@ -140,20 +145,26 @@ class FoldWatcher:
                 else:
                     await asyncio.sleep(RETRY_S)
             else:
+                folded = self._folded
                 self._reached[zone], self._reached_at = max(index, self._reached[zone]), time.monotonic()
+                if self._folded > folded:
+                    self._busy_share = busy_share
                 ranks = {zone: (index, zone in self._quickest) for zone, index in self._reached.items()}
                 self._quickest = set(sorted(ranks, key=ranks.__getitem__)[-MAJORITY:])
                 self._notifier.notify()
             self._beats_asked[zone].discard(beat)
 
-    async def _await_workers(self, zone: int, index: int) -> None:
-        """A zone whose feeder is down goes by its gate alone."""
+    async def _await_workers(self, zone: int, index: int, stored_at: float) -> float:
+        """Returns how busy they were. A zone whose feeder is down goes by its gate alone."""
         asked_at = time.monotonic()
         try:
-            await self._link(zone, Port.REPLICAS).call(ABSORBED, index, PATIENCE_S)
+            return await self._link(zone, Port.REPLICAS).call(
+                ABSORBED, (index, asked_at - stored_at), PATIENCE_S
+            )
         except Unavailable as error:
             if not _is_down(error, asked_at):
                 raise
+            return 0.0
 
     def _next_wanted(self, zone: int) -> tuple[int, int] | None:
         """Returns the first beat that the zone has yet to be asked about, if any, and its last index."""

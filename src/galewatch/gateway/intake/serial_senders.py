@@ -12,6 +12,8 @@ import math
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 
+from galewatch.cluster.config import ZONES
+
 PROMPT_S = 0.01
 """A request that comes so soon after its sender's last answer may have been waiting for it."""
 STREAK_MIN, STREAK_MAX = 2, 16
@@ -20,6 +22,9 @@ PROOF = 8
 """It was right if so many more were prompt, although their answers were hurried."""
 SLOW_S, SLOW_IF_HURRIED_S = 0.2, 0.08
 """An answer that took so long was not held up mainly by rounds. The request after it is not prompt."""
+REST_FOR_EACH_GATEWAY_S = 0.2
+"""After hurrying one request in vain, a gateway hurries none for this long, for each gateway beyond five. A
+large cluster has thousands of senders, and if each tried now and then, they would multiply its rounds."""
 SENDERS_MAX = 4096
 
 
@@ -35,6 +40,10 @@ class SerialSenderDetector:
     def __init__(self, now: Callable[[], float]) -> None:
         self._now = now
         self._senders: dict[Hashable, _Sender] = {}
+        self._rest_s, self._rests_until = 0.0, -math.inf
+
+    def resize(self, gateways: int) -> None:
+        self._rest_s = REST_FOR_EACH_GATEWAY_S * (gateways - ZONES)
 
     @contextlib.contextmanager
     def request(self, key: Hashable) -> Iterator[bool]:
@@ -50,10 +59,12 @@ class SerialSenderDetector:
                 sender.needed = STREAK_MIN if was_right else min(2 * sender.needed, STREAK_MAX)
             sender.streak = 0
         sender.in_flight += 1
-        is_hurried = sender.streak >= sender.needed
+        is_hurried = sender.streak >= sender.needed and self._now() >= self._rests_until
         slow_at = self._now() + (SLOW_IF_HURRIED_S if is_hurried else SLOW_S)
         try:
             yield is_hurried
         finally:
             sender.in_flight -= 1
             sender.answered_at = now if (now := self._now()) < slow_at else -math.inf
+            if is_hurried and now >= slow_at:
+                self._rests_until = now + self._rest_s

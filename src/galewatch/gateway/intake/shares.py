@@ -32,13 +32,19 @@ class SenderShares:
         wanted = self._wanted.get(sender, 0)
         return wanted < self._left and max(wanted, self._wanted_before.get(sender, 0)) < self._share
 
+    def has_room(self, sender: Hashable, work: int, now: float) -> bool:
+        return self.is_small(sender, now) and work <= self._left
+
     def take(self, sender: Hashable, work: int, now: float) -> bool:
         """Counts a request, and returns whether it came out of the reserve."""
-        is_small = self.is_small(sender, now) and work <= self._left
-        self._note(sender, self._wanted.get(sender, 0) + work)
+        is_small = self.has_room(sender, work, now)
+        self.note_more(sender, work)
         if is_small:
             self._left -= work
         return is_small
+
+    def note_more(self, sender: Hashable, work: int) -> None:
+        self._note(sender, max(0, self._wanted.get(sender, 0) + work))
 
     def note_unread(self, sender: Hashable) -> None:
         """A flood that is turned away before its size is known must not look small for that."""

@@ -10,8 +10,9 @@ The gates are in one of three states:
     late        They may only have paused, and refusing would not help them. The usual load goes in.
     overloaded  They work, and still lose ground. Only the measured window goes in, until nobody waits.
 
-A long delay need not be a queue. If the gates fold less when the window narrows, they are *far*: their delay
-comes from stalls and hops, and holding work back only starves them. They get a wider aim.
+A long delay need not be a queue, so each probe comes back with the share of its way in which the zone's
+busiest stage had work. Under `BUSY` the gates have time to spare, and holding work back would starve them.
+They are then not late, however long they took, and the window is what would have filled that stage.
 
 This module does no IO and reads no clock.
 """
@@ -22,12 +23,11 @@ from typing import NamedTuple
 
 from galewatch.gateway.intake.costs import DECISION_WEIGHT
 
-AIM_S, LATE_BY_S, STALE_S = 0.8, 0.2, 2.0
-"""The lag that an overload is held at, how much more is late, and the lag at which votes go stale."""
-FAR_AIM_S, FAR_BEST_OF_S = 1.5, 6.0
-"""For far gates. Their best rate is remembered past a stall, and the aim still leaves votes fresh."""
-BUSY = 0.7
-"""Overloaded gates that fold under this part of their peak have time to spare, so they are far."""
+AIM_S, LATE_S, STALE_S = 0.8, 1.0, 2.0
+"""The lag that an overload is held at, the lag that is late, and the lag at which votes go stale."""
+BUSY = 0.85
+GROWTH_MAX, SPARE_BURSTS = 2, 3
+"""Time to spare widens the window by up to the first factor in a round trip, and to so many first widths."""
 BURST_MIN = 300_000
 """All gateways together may send this much, or one sample for each series, before any is known to fit."""
 UNEVENNESS = HEADROOM = 1.5
@@ -35,14 +35,15 @@ UNEVENNESS = HEADROOM = 1.5
 LEAST_PER_S = 1000
 """A gateway always takes this much, so that an alert or a person's patch gets in."""
 BEST_OF_S, USUAL_OVER_S = 2.0, 5.0
-GROUND_LOST_S = 1.0
-"""Late gates are overloaded once they have lost this many seconds of the usual load."""
+GROUND_LOST_S, GROUND_LOST_SHARE = 1.0, 0.1
+"""Late gates are overloaded once they have lost so many seconds of the usual load, and this part of their
+backlog. After a long pause, a falter changes little."""
 CALM_S = 2.0
 """An overload ends when nobody has had to wait for this long."""
 HUNG_S = 30.0
 """It also ends when nothing has been folded for this long, since refusing does not help gates that hang."""
 REST_S_MAX = 3.0
-"""After votes were stale, work that is larger than the window waits up to this long for new ones to count."""
+"""After votes were stale, work that alone makes the gates late waits up to this long for new votes."""
 PROBE_GAP_S, CALM_PROBE_GAP_S = 0.1, 0.5
 PROBES_MAX = 120
 
@@ -69,11 +70,11 @@ class FoldWindow:
         self._log_index = self._position = 0
         self._probed = self._folded = Probe(-math.inf, 0, 0, 0, 0, 0)
         self._folded_at = self._waited_at = self._rests_until = self._paced_until = -math.inf
-        self._ahead_paid_at = self._met_aim_at = -math.inf
+        self._ahead_paid_at = -math.inf
         self._rates = deque[tuple[float, float]]()
         """When each of the last few probes was folded, and the rate that it showed."""
-        self._best_per_s = self._usual_per_s = self._clusters_per_s = self._owed = 0.0
-        self._clusters_peak_per_s, self._is_far = 0.0, False
+        self._best_per_s = self._mean_per_s = self._usual_per_s = self._clusters_per_s = self._owed = 0.0
+        self._has_spare_time = False
         self._ground_lost: int | None = None
         """What was offered and not folded since the first late fold. Before that, they may have paused."""
 
@@ -95,10 +96,12 @@ class FoldWindow:
         lag_s, unfolded = self.lag_s(now), self._admitted - self._folded.stored
         if self.is_overloaded and lag_s > HUNG_S and now - self._folded_at > HUNG_S:
             self.is_overloaded, self._ground_lost = False, None
-        if lag_s > self._late_s and not self.is_overloaded:
-            return now >= self._paced_until and (work <= self.largest or lag_s > HUNG_S)
         width = self._width
-        return unfolded + min(work, width / 2) < width and (work <= width or now >= self._rests_until)
+        is_huge = work > max(width, self._clusters_per_s * AIM_S)
+        fits = unfolded + min(work, width / 2) < width and not (is_huge and now < self._rests_until)
+        if lag_s <= LATE_S or self.is_overloaded or (fits and self._has_spare_time and work <= self.largest):
+            return fits
+        return now >= self._paced_until and (work <= self.largest or lag_s > HUNG_S)
 
     def admit_ahead(self, work: int, now: float) -> bool:
         """Admits a patch if the unfolded patches alone leave room for it, and returns whether it did.
@@ -115,23 +118,17 @@ class FoldWindow:
 
     @property
     def _width(self) -> float:
-        measured = self._best_per_s * self._aim_s + LEAST_PER_S * AIM_S
+        measured = (self.fair_per_s + LEAST_PER_S) * AIM_S
         return measured - min(self._owed, measured / 2) if self.is_overloaded else max(measured, self._burst)
-
-    @property
-    def _late_s(self) -> float:
-        return self._aim_s + LATE_BY_S
-
-    @property
-    def _aim_s(self) -> float:
-        return FAR_AIM_S if self._is_far else AIM_S
 
     def offer(self, work: int, now: float) -> bool:
         """Returns whether an overload begins with this work."""
         if self._ground_lost is None or self.is_overloaded or not self.probes:
             return False
         being_folded = self.probes[0].stored - self._folded.stored
-        if self._ground_lost - being_folded > GROUND_LOST_S * (self._usual_per_s + LEAST_PER_S):
+        backlog = self._admitted - self._folded.stored
+        allowed = max(GROUND_LOST_S * (self._usual_per_s + LEAST_PER_S), GROUND_LOST_SHARE * backlog)
+        if self._ground_lost - being_folded > allowed:
             self.is_overloaded, self._waited_at = True, now
         self._ground_lost += work
         return self.is_overloaded
@@ -141,9 +138,9 @@ class FoldWindow:
 
     def admit(self, work: int, now: float, is_paced: bool) -> None:
         self._admitted += work
-        if is_paced and self.lag_s(now) > self._late_s:
+        if is_paced and self.lag_s(now) > LATE_S:
             pace_s = work / (HEADROOM * self._usual_per_s + LEAST_PER_S)
-            self._paced_until = max(self._paced_until, now - self._late_s) + pace_s
+            self._paced_until = max(self._paced_until, now - LATE_S) + pace_s
 
     def note_stored(self, work: int, log_index: int, position: int | None) -> None:
         self._stored += work
@@ -166,18 +163,19 @@ class FoldWindow:
             self.probes.pop()  # The log was restored, and may never have that entry.
         self.probes.append(self._probed)
 
-    def observe(self, decisions_owed: int, now: float) -> None:
-        """The oldest probe has been folded, and the gates have so many slots open."""
+    def observe(self, decisions_owed: int, busy_share: float, now: float) -> None:
+        """The oldest probe has been folded, by gates that have so many slots open, and were so busy."""
         before, probe = self._folded, self.probes.popleft()
         delay_s, work = now - probe.time, probe.stored - before.stored
         span_s = max(probe.time - before.time, PROBE_GAP_S)
-        self._measure_rates(probe, now)
-        self._judge_distance(delay_s, now)
+        self._has_spare_time = busy_share < BUSY
+        queued_s = 0.0 if self._has_spare_time else delay_s
+        self._measure_rates(probe, busy_share, now)
         self._folded, self._folded_at = probe, now
-        self._owed = DECISION_WEIGHT * decisions_owed / self._gateways * (delay_s > self._aim_s)
-        if delay_s > STALE_S:
+        self._owed = DECISION_WEIGHT * decisions_owed / self._gateways * (queued_s > AIM_S)
+        if queued_s > STALE_S:
             self._rests_until = now + min(delay_s, REST_S_MAX)
-        is_late = delay_s > self._late_s
+        is_late = queued_s > LATE_S
         if is_late or (self._ground_lost is not None and now - self._waited_at <= CALM_S):
             lost = 0 if self._ground_lost is None else self._ground_lost - work
             self._ground_lost = lost if is_late else max(0, lost)  # Ground that is regained excuses a falter.
@@ -187,25 +185,27 @@ class FoldWindow:
             self._usual_per_s += (work / span_s - self._usual_per_s) * min(1.0, span_s / USUAL_OVER_S)
             self._paced_until = -math.inf
 
-    def _measure_rates(self, probe: Probe, now: float) -> None:
+    def _measure_rates(self, probe: Probe, busy_share: float, now: float) -> None:
         """All that was unfolded when the probe began has been folded since, which gives this gateway's rate.
 
+        One quick probe of an empty pipeline shows far more than can be folded for long, and all gateways
+        would let their backlogs in together. So the window never runs far ahead of the mean rate.
         Positions count every gateway's events, and so give the whole cluster's.
         """
-        self._rates.append((now, probe.unfolded / max(now - probe.time, AIM_S / 2)))
-        while self._rates[0][0] < now - (FAR_BEST_OF_S if self._is_far else BEST_OF_S):
+        kept, over_s = math.exp((self._folded_at - now) / BEST_OF_S), max(BEST_OF_S, now - self._folded_at)
+        self._mean_per_s = kept * self._mean_per_s + (probe.stored - self._folded.stored) / over_s
+        delay_s = now - probe.time
+        rate = probe.unfolded / max(delay_s, AIM_S / 2)
+        if self.is_overloaded:
+            rate = min(rate, HEADROOM * self._mean_per_s)
+        if self._has_spare_time:
+            filling = min(probe.unfolded, HEADROOM * self._mean_per_s * delay_s) / max(
+                busy_share, 1 / GROWTH_MAX
+            )
+            rate = max(rate, min(filling, SPARE_BURSTS * self._burst) / AIM_S)
+        self._rates.append((now, rate))
+        while self._rates[0][0] < now - BEST_OF_S:
             self._rates.popleft()
         self._best_per_s = max(rate for _, rate in self._rates)
         positions = max(0, probe.position - self._folded.position) if self._folded.position else 0
-        kept = math.exp((self._folded_at - now) / BEST_OF_S)
-        self._clusters_per_s = kept * self._clusters_per_s + positions / max(BEST_OF_S, now - self._folded_at)
-        self._clusters_peak_per_s = max(self._clusters_peak_per_s * self.is_overloaded, self._clusters_per_s)
-
-    def _judge_distance(self, delay_s: float, now: float) -> None:
-        """Far gates count as near again once a probe is quick, or the wide aim has left a standing queue."""
-        if not self._is_far or delay_s <= self._late_s:
-            self._met_aim_at = now
-        if delay_s < AIM_S / 2 or now - self._met_aim_at > FAR_BEST_OF_S:
-            self._is_far, self._clusters_peak_per_s = False, 0.0
-        elif self._clusters_per_s < BUSY * self._clusters_peak_per_s:
-            self._is_far = True
+        self._clusters_per_s = kept * self._clusters_per_s + positions / over_s

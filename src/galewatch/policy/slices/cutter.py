@@ -102,10 +102,9 @@ class Cutter:
 
     def opening(self, consumer: int) -> Iterator[bytes]:
         """The consumer's slice as it is now. The pieces may be read later, on any thread."""
-        bit, readers = np.uint64(1 << consumer), self._readers
-        return opening.write(
-            self.world, np.flatnonzero(readers["service"] & bit), np.flatnonzero(readers["instance"] & bit)
-        )
+        tables = self._readers["service"], self._readers["instance"]
+        services, instances = (np.flatnonzero(one & one.dtype.type(1 << consumer) != 0) for one in tables)
+        return opening.write(self.world, services, instances)
 
     # Changes of shares
 

@@ -41,7 +41,7 @@ class Slice:
     ) -> None:
         self.world, self.is_whole = world, not to_fleet
         self._to_fleet, self._to_own, self._fleet_blocks = to_fleet, to_own, fleet_blocks
-        self._dropped: list[tuple[Subject, int]] = []
+        self.dropped: list[tuple[Subject, int]] = []
         """Own slots that the last cut took away. They keep their names until the next, for its `Touched`."""
 
     @classmethod
@@ -134,7 +134,7 @@ class Slice:
         """As `follow`, but it returns None if `take_if_calm` has taken a move that changed nothing else."""
         world, topology = self.world, self.world.topology
         census = topology.census(service := self._to_own["service"].item(move.service))
-        if self._dropped or isinstance(placed := topology.moves.apply(move.patch, True), int):
+        if self.dropped or isinstance(placed := topology.moves.apply(move.patch, True), int):
             return self.follow(Cut(decode_patch(move.patch), move.joined), time)
         left, joined, readied, _, given = placed
         listed = listed_if_needed(topology, move.patch, given)
@@ -158,7 +158,7 @@ class Slice:
         upheaval, services, instances = cut.upheaval, len(cut.services), len(cut.instances)
         for placed in cut.placed.values():
             services, instances = services + 1, instances + len(placed.joined) + len(placed.retired)
-        is_reshaped = self._dropped or (upheaval and (upheaval.freed or upheaval.sizes))
+        is_reshaped = self.dropped or (upheaval and (upheaval.freed or upheaval.sizes))
         if is_reshaped or ((services or instances) and not topology.slots.has_blank(services, instances)):
             freed, added = self._free(upheaval), self._grow(cut)
             touched.grew, touched.numbering = bool(added), Numbering(freed, added)
@@ -182,9 +182,9 @@ class Slice:
         return touched
 
     def _free(self, upheaval: CatalogChange | None) -> dict[Subject, list[int]]:
-        if not (upheaval or self._dropped):
+        if not (upheaval or self.dropped):
             return {}
-        freed, self._dropped = by_subject(self._dropped), []
+        freed, self.dropped = by_subject(self.dropped), []
         for of, slots in upheaval.freed.items() if upheaval else ():
             if slots:
                 freed[of] = freed.get(of, []) + self.own_slots(of, np.array(slots, np.int64)).tolist()
@@ -257,4 +257,4 @@ class Slice:
         dropped.append(("service", service))
         for of, own in dropped:
             self._to_own[of][self.fleet_slot(of, own)] = BLANK
-        self._dropped += dropped
+        self.dropped += dropped

@@ -10,8 +10,9 @@ Invariant: memory grows with the inventory, never with the log.
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import takewhile
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,6 +28,7 @@ from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import FIRING
 from galewatch.policy.catalog import Numbers
+from galewatch.policy.slices.audience import reads_across
 from galewatch.policy.slices.cut import Cut, MoveCut
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
@@ -41,7 +43,14 @@ from galewatch.replica.lineage import Belief, Recent, Weigher
 
 RECENT_SERIES_MAX = 16
 
-Effect = World | Touched | Retraction | PastEvidence
+
+class CalmMove(NamedTuple):
+    """A patch has only moved some healthy instances of a service, on which no other target's needs rest."""
+
+    service: str
+
+
+Effect = World | Touched | CalmMove | Retraction | PastEvidence
 """Of a policy, the world that it replaced. Of a patch, what it touched. Of any other change, itself."""
 
 
@@ -58,6 +67,7 @@ class Beliefs:
         self.part, self.world, self.weigher, self._zone = part, part.world, Weigher(zone), zone
         self.graph = graph or Graph.of(part.world.topology)
         self._rewirer = Rewirer(part.world.topology, self.graph)
+        self._reads_across = reads_across(part.world.policy)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.observations = Observations(
             part.world, weakref.proxy(self), gives_hints=True, numbers=part, stands_alone=part.is_whole
@@ -289,11 +299,13 @@ class Beliefs:
     def _step(self, step: BeliefStep) -> Iterator[Effect]:
         if isinstance(cut := step.cut, MoveCut):
             self._is_seated &= not self.unseen
-            yield self._follow(self.part.follow(cut, step.time), step)
+            take_if_calm = None if self._reads_across else partial(self._take_if_calm, step)
+            touched = self.part.follow_unless_calm(cut, step.time, take_if_calm)
+            yield self._follow(touched, step) if touched else CalmMove(self.part.name_of_service(cut.service))
         elif cut:
             self.unseen.follow(cut, touched := self.part.follow(cut, step.time))
             has_other_unseen = self.unseen and (touched.joined["service"] or touched.left["service"])
-            self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or has_other_unseen)
+            self._is_seated &= not (cut.arrived or cut.departed or touched.groups_changed or has_other_unseen)
             yield self._follow(touched, step)
         elif step.rewiring:
             self.surroundings.rewire(step.rewiring)
@@ -304,8 +316,14 @@ class Beliefs:
         elif step.retracted:
             yield from self._change(step.retracted)
 
+    def _take_if_calm(self, step: BeliefStep, service: int, left: list[int], joined: list[int]) -> bool:
+        if is_calm := self.observations.follow_calm_move(service, left, joined, step.position, step.time):
+            self.surroundings.summaries.forget_subjects("instance", left)
+        return is_calm
+
     def _follow_policy(self, position: int) -> World:
         old, self.world = self.world, self.part.world
+        self._reads_across = reads_across(self.world.policy)
         if not self.part.is_whole:
             self.unseen.follow_policy(old.policy, self.world.policy)
         self.observations.follow_policy(self.world, position)

@@ -22,7 +22,8 @@ from galewatch.evidence.premises import Premises
 from galewatch.native.layouts import FIRING
 from galewatch.native.library import Integers
 from galewatch.native.quorums import Counter
-from galewatch.native.table import RUNS_COUNTED, ConditionTable
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import RUNS_COUNTED
 from galewatch.policy.schema import Premise, Target
 from galewatch.policy.world import Need
 

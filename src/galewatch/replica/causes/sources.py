@@ -106,6 +106,13 @@ class Sources:
         )
         self.peer_summaries.places[slots] = self._read_as(slots)
 
+    def follow_own(self, own_slots: list[int]) -> None:
+        """The slice has just taken these, or given them up. A rewiring need not name them."""
+        if self.peer_summaries and own_slots:
+            slots = self.part.fleet_slots(self.of, np.array(own_slots, np.int64))
+            slots = slots[slots < len(self.peer_summaries.places)]  # A rewiring will tell of the growth.
+            self.peer_summaries.places[slots] = self._read_as(slots)
+
     def forget_peers(self) -> None:
         """Forgets all that other workers have told it."""
         graph = self.graph

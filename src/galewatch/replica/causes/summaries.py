@@ -18,6 +18,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.native.layouts import DEPTH, Records
 from galewatch.native.library import Columns, Integers
 from galewatch.native.summaries import BLANK_ROW, ROW, Summariser, Symptom
+from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -115,8 +116,12 @@ class Summaries:
             for signal, old in spans.items():
                 new = slice(start := self.spans[signal].start, start + old.stop - old.start)
                 self._bytes[new] = rows[old]
-        for signal, span in self.spans.items():
-            for slot in touched.left[self.world.policy.signals[signal].of]:
+        for of, slots in touched.left.items():
+            self.forget_subjects(of, slots)
+
+    def forget_subjects(self, of: Subject, slots: list[int]) -> None:
+        for signal, span in self.spans.items() if slots else ():
+            for slot in slots if self.world.policy.signals[signal].of == of else ():
                 self._bytes[span.start + slot] = _BLANK
 
     def forget(self, series: Integers) -> None:

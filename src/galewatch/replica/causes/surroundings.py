@@ -166,6 +166,10 @@ class Surroundings:
     def follow(self, touched: Touched) -> None:
         self.summaries.follow(touched)
         self.redeployed(touched.left["service"])
+        if touched.joined["service"] or self._part.dropped:
+            changed = [("service", slot) for slot in touched.joined["service"]] + self._part.dropped
+            for sources in self.sources.values():
+                sources.follow_own([slot for of, slot in changed if of == sources.of])
         if touched.grew:
             self._surveyor.refresh()
 

@@ -13,6 +13,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.dealer.opening import read_evidence
 from galewatch.replica.beliefs.steps import PastEvidence
 from galewatch.replica.server.feeding.starting import SliceStart
+from galewatch.replica.server.progress import Progress
 from galewatch.replica.server.source import TRANSFER_S, fetch
 from galewatch.replica.server.streams import Starved, WorkerStream
 from galewatch.replica.voting.stances import Stances
@@ -22,13 +23,15 @@ EMPTY_PULLS_MAX = 3
 
 async def load(stances: Stances, stream: WorkerStream, gates: GateClient) -> None:
     """Opens the stream. The long steps are taken on a thread, so that the worker can say that it is alive."""
-    start, empty_pulls = SliceStart(*await stream.open()), 0
+    progress = stream.progress
+    start, empty_pulls = SliceStart(*await progress.after(stream.open())), 0
     async with stream.reading_ahead():
-        parcel = await _ask_for_evidence(start.wanted, gates)
-        past = map(read_evidence, await fetch(gates, parcel))
+        parcel = await progress.after(_ask_for_evidence(start.wanted, gates))
+        past = progress.through(map(read_evidence, await fetch(gates, parcel, progress)))
         while start.delivery.update.position < parcel.position:
             if later := await stream.next():
                 start.add(later)
+                progress.advance()
             elif (empty_pulls := empty_pulls + 1) >= EMPTY_PULLS_MAX:
                 raise Starved("its events have fallen behind the gate")
         stances.start(await asyncio.to_thread(start.beliefs, stances.zone, parcel.position, past))
@@ -51,7 +54,7 @@ async def fetch_past(stances: Stances, gates: GateClient) -> PastEvidence | None
     targets = stances.beliefs.unseen.wanted()
     try:
         parcel = await gates.ask(EVIDENCE, EvidenceWanted(stances.index, targets))
-        parts = list(map(read_evidence, await fetch(gates, parcel)))
+        parts = list(map(read_evidence, await fetch(gates, parcel, Progress())))
         return PastEvidence(parcel.position + 1, targets, parts, stances.beliefs.unseen.signals)
     except Unavailable:
         return None

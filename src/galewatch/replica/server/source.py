@@ -19,6 +19,7 @@ from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.policy.world import World
+from galewatch.replica.server.progress import Progress
 from galewatch.wire import parcels
 
 TRANSFER_S = 30.0
@@ -36,8 +37,9 @@ class SourcePass(NamedTuple, Generic[Frames]):
     """The gate's update has too many events for one pass. Its standings come with the last of them."""
 
 
-async def fetch(gates: GateClient, parcel: api.Parcel) -> list[bytes]:
-    return await parcels.fetch(partial(gates.ask, parcels.PIECE, timeout_s=TRANSFER_S), parcel.ticket)
+async def fetch(gates: GateClient, parcel: api.Parcel, progress: Progress) -> list[bytes]:
+    ask = partial(gates.ask, parcels.PIECE, timeout_s=TRANSFER_S)
+    return await parcels.fetch(lambda wanted: progress.after(ask(wanted)), parcel.ticket)
 
 
 class LogSource:
@@ -51,9 +53,9 @@ class LogSource:
         self._rest: api.FeedUpdate | None = None
         """What the feed had brought beyond the world when it was opened."""
 
-    async def open(self) -> tuple[World, api.FeedUpdate]:
+    async def open(self, progress: Progress) -> tuple[World, api.FeedUpdate]:
         parcel = await self._gates.ask(api.OPEN_FEED, self._session, TRANSFER_S)
-        world, first = await asyncio.to_thread(read_start, await fetch(self._gates, parcel))
+        world, first = await asyncio.to_thread(read_start, await fetch(self._gates, parcel, progress))
         while first.index < parcel.index:
             first = first.then(await self._pull(first.index))
         later = [edit for edit in first.edits if edit.position > parcel.position]

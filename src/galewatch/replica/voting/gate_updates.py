@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.premises import Standing
 from galewatch.gate.api import CaseQuestion, FeedUpdate
+from galewatch.packed_dict import PackedDict
 from galewatch.policy.world import Need
 
 _UNTOUCHED = Standing()
@@ -13,7 +14,7 @@ _UNTOUCHED = Standing()
 class GateUpdates:
     def __init__(self, unheeded: dict[str, tuple[Standard, ...]]) -> None:
         self.unheeded = unheeded
-        self._standings: dict[str, Standing] = {}
+        self._standings = PackedDict(Standing, lambda standing: standing.unfinished or standing.finished)
         self._shadows: dict[str, dict[str, Standing]] = {}
         """These two are by a target's key. The second has the standings of kinds in shadow mode."""
         self.asked: dict[Need, tuple[CaseQuestion, float]] = {}

@@ -31,7 +31,7 @@ from galewatch.gate.support import VOTE_LASTS_S, seconds_beside_owner
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
-from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.beliefs.beliefs import Beliefs, CalmMove
 from galewatch.replica.beliefs.foresight import LEAD_S
 from galewatch.replica.beliefs.steps import Change, PastEvidence
 from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, SurveyPace
@@ -155,7 +155,7 @@ class Stances:
         self.tell_again()
 
     def stand_down(self) -> None:
-        """It has no groups, and so needs no beliefs."""
+        """Drops all beliefs, for a worker that has no groups."""
         self.start(Beliefs(Slice.whole(World.empty()), self.zone))
         self.index = self.prefix = 0
 
@@ -166,7 +166,7 @@ class Stances:
         self._lag_s = lag_s
 
     def tell_again(self) -> None:
-        """For a new session, of which the gate has no votes."""
+        """Has every standing vote cast again, since the gate has none from a new session."""
         self._outbox.proposals, self.urgent = {}, True
         for seat, stance in self._stances.items():
             stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
@@ -207,6 +207,11 @@ class Stances:
             self.beliefs.stirred.add(need)
             if not world.knows(need):
                 self._drop(need)
+
+    def _follow_calm_move(self, service: str) -> None:
+        needs = self._world.needs_on("service", service)
+        is_known = self._gate_updates.has_target(target_key("service", service))
+        self.beliefs.stirred.update(needs if is_known else filter(self._has_in_mind, needs))
 
     def _follow_retraction(self, retraction: Retraction) -> None:
         world, self._findings = self._world, CauseFindings()
@@ -253,7 +258,9 @@ class Stances:
         self.beliefs.surroundings.is_summarising = self.options.summaries
         runs = list(map(Samples.unpack, update.samples)) if events is None else events
         for effect in self.beliefs.absorb(runs, update.edits if changes is None else changes):
-            if isinstance(effect, Touched):
+            if isinstance(effect, CalmMove):
+                self._follow_calm_move(effect.service)
+            elif isinstance(effect, Touched):
                 self._follow_patch(effect)
             elif isinstance(effect, World):
                 self._follow_policy(effect)
@@ -457,10 +464,12 @@ class Stances:
 
     def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
         need, second = stance.seat
-        schedule = turns.SCHEDULES[self.options.calls]
-        wait_s, asked = turns.starts_in(schedule, need, self.zone, bool(second), outlook), outlook.asked
         if stance.proposal is None:
-            return wait_s
+            owners = self._stances.get(Seat(need)) if second else None
+            is_beside_a_yes = bool(owners and owners.is_told and owners.proposal and owners.proposal.act)
+            schedule = turns.SCHEDULES[self.options.calls]
+            return turns.starts_in(schedule, need, self.zone, bool(second), outlook, is_beside_a_yes)
+        asked = outlook.asked
         if asked.mood == "dismissed" or asked.parked:
             return None
         if stance.proposal.round < asked.round and asked.mood != "settled":

@@ -2,8 +2,8 @@
 
 Two votes are usually enough, and every call costs money. So a group's replicas take turns. The first line
 starts as soon as there is cause, and the reserves join if the votes split or time is short. If the symptom
-is about to fire and the votes are not in, a second group joins too. A `Schedule` trades calls for speed.
-`journal/honest-votes.md` and `journal/spikes.md` have the numbers.
+is about to fire and the votes are not in, two of a second group join too, and the rest once it has. A
+`Schedule` trades calls for speed. `journal/honest-votes.md` and `journal/spikes.md` have the numbers.
 
 Invariant: unless the votes are settled, every replica is called on once a slot has been open for a few
 seconds. So no slot depends on its first line.
@@ -31,6 +31,8 @@ BUSY_S, OVERLOADED_S, BUSY_PATIENCE_S = 0.5, 1.0, 2.0
 """A worker that lags so far is short of CPU, and hears too late that the votes are in. Extra calls would then
 add more to the queues than they take off the wait. So they wait for a slot that stays open: a second group's
 from the first lag, and all reserves' from the second."""
+BESIDE_A_YES_PATIENCE_S = 2.0
+"""A second group's yes cannot second one from the same machine, so it counts only once the votes split."""
 LAG_LIMITS_S = BUSY_S, OVERLOADED_S, LAGGING_S
 
 
@@ -44,8 +46,10 @@ class ReplicaTurn(NamedTuple):
 
 
 class Schedule(NamedTuple):
+    """Each group has a turn for each zone."""
+
     owners: tuple[ReplicaTurn, ...]
-    second_group: ReplicaTurn
+    second_group: tuple[ReplicaTurn, ...]
 
 
 _AT_ONCE = ReplicaTurn(math.inf, HOLD_DOWN_LEAD_S)
@@ -54,15 +58,15 @@ _WHEN_IT_HOLDS = ReplicaTurn(0.0, HOLD_DOWN_LEAD_S)
 SCHEDULES = {
     "eager": Schedule(
         (_AT_ONCE, _AT_ONCE, ReplicaTurn(math.inf, 11.0), ReplicaTurn(3.0, 6.0), ReplicaTurn(1.0, 3.0)),
-        ReplicaTurn(0.5),
+        (ReplicaTurn(0.5), ReplicaTurn(0.5), ReplicaTurn(), ReplicaTurn(), ReplicaTurn()),
     ),
     "moderate": Schedule(
         (_AT_ONCE, _AT_ONCE, ReplicaTurn(math.inf, 6.0), ReplicaTurn(), ReplicaTurn(patience_s=1.0)),
-        ReplicaTurn(patience_s=2.0),
+        (ReplicaTurn(patience_s=2.0),) * ZONES,
     ),
     "thrifty": Schedule(
         (_WHEN_IT_HOLDS, _WHEN_IT_HOLDS, *(ReplicaTurn(patience_s=wait_s) for wait_s in (2.5, 3.5, 4.5))),
-        ReplicaTurn(patience_s=6.0),
+        (ReplicaTurn(patience_s=6.0),) * ZONES,
     ),
 }
 
@@ -115,8 +119,13 @@ def extra(need: Need, zone: int, is_second: bool, asked: CaseQuestion, has_voted
     return ZONES if is_second else max(0, _place(need, zone) - 1)
 
 
-def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
-    """Seconds until this replica's turn comes, or None if only news can bring it."""
+def starts_in(
+    schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook, is_beside_a_yes: bool
+) -> float | None:
+    """Seconds until this replica's turn comes, or None if only news can bring it.
+
+    A second group's replica `is_beside_a_yes` once the owner's replica on the same worker has voted yes.
+    """
     asked = outlook.asked
     if asked.mood == "dismissed":
         return None
@@ -128,8 +137,12 @@ def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outloo
         )
     if asked.mood == "split" and not is_second:
         return outlook.held_s - HOLD_DOWN_LEAD_S
-    turn = schedule.second_group if is_second else schedule.owners[_place(need, zone)]
-    if patience_s := max(turn.patience_s, patience_for_lag_s(need, zone, is_second, outlook.lag_s)):
+    turn = (schedule.second_group if is_second else schedule.owners)[_place(need, zone)]
+    if patience_s := max(
+        turn.patience_s,
+        patience_for_lag_s(need, zone, is_second, outlook.lag_s),
+        BESIDE_A_YES_PATIENCE_S * (is_beside_a_yes and asked.mood == "waiting"),
+    ):
         return patience_s - outlook.asked_s if asked.open else None
     if asked.parked:
         is_due = turn.symptom_lead_s == math.inf or turn == _WHEN_IT_HOLDS

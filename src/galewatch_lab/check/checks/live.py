@@ -154,7 +154,7 @@ def _check_refusals(record: Record, outages: Outages, findings: Findings) -> Non
     for fault in outages.faults:
         if fault.cut_off is None:
             continue
-        start, end = fault.cut_off[0] + record.run.clock_error_s, fault.cut_off[1] - record.run.clock_error_s
+        start, end = fault.cut_off[0] + record.clock_error_s, fault.cut_off[1] - record.clock_error_s
         for machine in fault.machines:
             # Another fault may keep the machine from answering at all.
             prompt = outages.touching(machine, start, end) == [fault]

@@ -9,6 +9,7 @@ from galewatch_lab.check.api import Proposal, Report, machine_of
 from galewatch_lab.check.checks.live import DECIDE_S
 from galewatch_lab.check.checks.paged import PAGE_S
 from galewatch_lab.check.checks.votes import CALL_AGE_S_MAX
+from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
@@ -19,7 +20,7 @@ from galewatch_lab.check.verdict import Need
 CALL_S_MAX = 8.0
 """The 15 s are promised of a reasoner that answers within this long."""
 COUNTS_WITHIN_S = 3.0
-AYES_THAT_CARRY, NOES_THAT_DISMISS = 3, 4
+AYES_THAT_CARRY, NOES_THAT_DISMISS, AYES_THAT_OVERTURN = 3, 4, 4
 
 
 class _Answer(NamedTuple):
@@ -67,9 +68,17 @@ class Answers:
     def _was_dismissed(self, need: Need, deadline: float) -> bool:
         """By a decision that the votes bear out, or while it was blocked, which no decision shows."""
         closed = (at for at in self._closed[need.kind, need.target] if at >= need.position)
-        return (need.cause != "event" and self._is_voted_down(need, need.position)) or any(
-            self._log.time_at(at) <= deadline and self._is_voted_down(need, at + 1) for at in closed
-        )
+        noes = [each.position for each in self._on[need.kind, need.target] if not each.proposal.act]
+        may_stand = need.cause != "event" and not self._was_overturned(need, noes, deadline)
+        while_blocked = [at for at in noes if at < need.position and may_stand]
+        timely = [at for at in closed if self._log.time_at(at) <= deadline]
+        return any(self._is_voted_down(need, at + 1) for at in while_blocked + timely)
+
+    def _was_overturned(self, need: Need, noes: list[int], deadline: float) -> bool:
+        """Whether all replicas had come round before the action was right, and none went back in time."""
+        last = self._last_answers(need, need.position)
+        has_gone_back = any(at >= need.position and self._log.time_at(at) <= deadline for at in noes)
+        return len(last) >= AYES_THAT_OVERTURN and all(last) and not has_gone_back
 
     def was_dismissed_beforehand(self, need: Need) -> bool:
         """Whether a decision that the votes bear out closed its episode before the action was right."""
@@ -77,7 +86,12 @@ class Answers:
         return any(self._is_voted_down(need, at + 1) for at in closed)
 
     def _is_voted_down(self, need: Need, before: int) -> bool:
-        """Goes by each replica's last answer about this item in the episode."""
+        last = self._last_answers(need, before)
+        noes = last.count(False)
+        return noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
+
+    def _last_answers(self, need: Need, before: int) -> list[bool]:
+        """Returns each replica's last answer about this item in the episode."""
         policy = self._log.edits.policy_at(need.position)
         remedies = {policy.remedy(need.kind, params) for params in need.params}
         last = {
@@ -86,8 +100,7 @@ class Answers:
             if need.onset <= each.proposal.reasoned_at and each.position < before
             if policy.remedy(need.kind, each.proposal.params) in remedies
         }
-        noes = len(last) - sum(last.values())
-        return noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
+        return list(last.values())
 
     def _is_wrong(self, need: Need, answer: _Answer) -> bool:
         """A no, or a yes to other parameters. One from before the episode may be about the deploy before."""
@@ -151,9 +164,10 @@ def pages_for_misses(log: Log, needs: list[Need]) -> Iterator[OwedPage]:
         if not need.excuse:
             continue
         due = log.time_at(need.position) + BLOCKED_PAGES_AFTER_S
-        is_rollback = log.edits.policy_at(need.position).actions[need.kind].reverts_deploy_within_s
+        kind = log.edits.policy_at(need.position).actions[need.kind]
+        meanwhile = log.orders.during(need.position, log.first_at(due))
         is_shadow = any(
-            c.mode(need.kind) == "shadow" for c in log.orders.during(need.position, log.first_at(due))
+            each.mode(need.kind, Subject(kind.target, need.target)) == "shadow" for each in meanwhile
         )
-        if need.ended - due >= PAGE_S and not is_shadow and not is_rollback:
+        if need.ended - due >= PAGE_S and not is_shadow and not kind.reverts_deploy_within_s:
             yield OwedPage(Check.MISS_PAGES, due, [{word, need.kind} for word in ("escalated", "dismissed")])

@@ -23,10 +23,10 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     _check_scopes(record, log, history, findings)
     _check_late(record, log, findings)
     _check_shown(record, log, history, findings)
-    slack = LOG_TIME_ERROR_S + record.run.clock_error_s
+    slack = LOG_TIME_ERROR_S + record.clock_error_s
     lost = [(log.time_at(each.kept) - slack, each.time) for each in record.all(Restore)]
     for call in record.all(Execute):
-        if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
+        if call.id not in history.acts or call.time >= history.complete_until - record.clock_error_s:
             continue
         claim = history.claims.get((call.id, call.attempt))
         if claim is None and any(since <= call.time < until for since, until in lost):
@@ -48,7 +48,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             forbids = partial(
                 Controls.forbids, kind=action.kind, subject=subject, host=host, by_operator=by_operator
             )
-            _check_claim(log, action, forbids, since, claim, findings)
+            _check_claim(log, action, subject, forbids, since, claim, findings)
             _check_not_cancelled(log, history, call, claim, findings)
             if (
                 call.attempt == 1
@@ -120,7 +120,7 @@ def _check_late(record: Record, log: Log, findings: Findings) -> None:
             findings.expect(
                 Check.LATE_ORDER,
                 min(sent.invoked for sent in tries[earlier])
-                <= max(sent.returned for sent in tries[lift]) + record.run.clock_error_s,
+                <= max(sent.returned for sent in tries[lift]) + record.clock_error_s,
                 lambda: f"{tries[lift]} was over before {tries[earlier][0]}, which it then lifted",
             )
 
@@ -136,7 +136,7 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
                 and (view.stops is None or controls.stops == {stop.author for stop in view.stops})
                 and {hold for hold in controls.holds if hold.kind is None}
                 == {switch_of(hold) for hold in view.holds if hold.kind is None}
-                and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())
+                and all(controls.mode(kind, None) == shown.mode for kind, shown in view.modes.items())
             )
 
         known = history.head_before(read.invoked)
@@ -150,6 +150,7 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
 def _check_claim(
     log: Log,
     action: Action,
+    subject: Subject,
     forbids: Callable[[Controls], str | None],
     since: int,
     claim: int,
@@ -164,7 +165,7 @@ def _check_claim(
     )
     findings.expect(
         Check.SHADOW,
-        all(controls.mode(action.kind) != "shadow" for controls in meanwhile),
+        all(controls.mode(action.kind, subject) != "shadow" for controls in meanwhile),
         lambda: f"{action} was claimed at {claim} and sent, though it was unclaimed in shadow mode",
     )
 

@@ -72,7 +72,7 @@ def _check_calls(
             lambda: f"{id_} was sent again after it had started, or with no void between: {made}",
         )
         decided = history.acts.get(id_)
-        if decided is None and made[0].time >= history.complete_until - record.run.clock_error_s:
+        if decided is None and made[0].time >= history.complete_until - record.clock_error_s:
             continue
         wanted = decided and (decided[1].kind, decided[1].target, decided[1].params)
         for call in made:
@@ -100,7 +100,7 @@ def _check_states(
         ends = [call.runs_until for call in calls.get(read.id, []) if call.runs_until is not None]
         resolved = log.orders.resolved_as(read.id, view.finished_position)
         true = {
-            "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
+            "done": bool(ends) and ends[0] <= read.returned + record.clock_error_s,
             "failed": read.id in failed or ((read.id in refused or resolved == "failed") and not ends),
             "cancelled": not ends,
             "unknown": record.run.target == "cannot_settle" or read.id in forgotten or read.id in doubted,
@@ -118,7 +118,7 @@ def _check_states(
 def _rehearsed(log: Log, history: History, id_: str) -> bool:
     """Whether any kind was in shadow mode at its commit. The replay judges whether the right one was."""
     controls = log.orders.at(history.acts[id_][0].position if id_ in history.acts else 0)
-    return "shadow" in map(controls.mode, controls.modes)
+    return controls.modes.has_a_shadow
 
 
 def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]], findings: Findings) -> None:

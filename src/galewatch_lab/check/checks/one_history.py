@@ -114,7 +114,7 @@ def _check_action_reads(
                 decision.position > history.head_before(read.invoked),
                 lambda: f"{read} does not know of {decision.label}",
             )
-        if read.view and read.id in ended and ended[read.id][0] + record.run.clock_error_s < read.invoked:
+        if read.view and read.id in ended and ended[read.id][0] + record.clock_error_s < read.invoked:
             findings.expect(
                 Check.ENDED_STAYS,
                 ended[read.id][1] in (read.view, replace(read.view, outcome=None)),

@@ -10,27 +10,39 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
+from msgspec.structs import replace
+
+from galewatch_lab.check.api import Decision
 from galewatch_lab.check.policy import Kind
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
 from galewatch_lab.check.reading.outages import Outages
 from galewatch_lab.check.record import ActionRead, PagerCall, Record
+from galewatch_lab.check.replay.needs import Episode
 
 PAGE_S = 45.0
 """Time to notice that the executor whose turn it was is gone, and to try again after some refusals."""
 STANDS_S = 3600.0
 RAISED_AGAIN_S = 12.0
 """An incident's page is raised again only about 10 s after the last time."""
+NOTICED_S = 1.0
+"""A wait that is shorter than this may have ended before its incident's page was next put together."""
 
 
 def check_paged(
-    record: Record, log: Log, history: History, owed: list[OwedPage], outages: Outages, findings: Findings
+    record: Record,
+    log: Log,
+    history: History,
+    owed: list[OwedPage],
+    episodes: dict[int, Episode],
+    outages: Outages,
+    findings: Findings,
 ) -> None:
     if not record.run.pager:
         return
     calls = [call for call in record.all(PagerCall) if call.taken]
-    asked_about = _actions_by_rack(log, history) if any(call.replaces for call in calls) else {}
+    asked_about = _actions_by_rack(log, history, episodes) if any(call.replaces for call in calls) else {}
     asked_about |= _actions_by_incident(log, history)
     alone = _words_that_page_alone(log)
     taken = [
@@ -100,8 +112,8 @@ def _actions_by_incident(log: Log, history: History) -> dict[str, list[str]]:
     return actions
 
 
-def _actions_by_rack(log: Log, history: History) -> dict[str, list[str]]:
-    """Returns the ids of the actions on each rack's hosts, and on the services and instances there."""
+def _actions_by_rack(log: Log, history: History, episodes: dict[int, Episode]) -> dict[str, list[str]]:
+    """Returns the ids of the actions on each rack's hosts, and on the services that fail nowhere else."""
     racks: dict[str, set[str]] = defaultdict(set)
     hosts_of: dict[str, set[str]] = defaultdict(set)
     targets = {action.target for _, action in history.acts.values()}
@@ -122,8 +134,9 @@ def _actions_by_rack(log: Log, history: History) -> dict[str, list[str]]:
                 if aimed_at
                 else hosts_of[action.target]
             )
+            failing_in = episodes.get(decision.number, Episode(0, 0)).racks
             for rack in {rack for host in hosts for rack in racks[host]}:
-                actions[rack].append(id_)
+                actions[rack] += [id_] * all(each == rack for each in failing_in)
     return actions
 
 
@@ -135,12 +148,10 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
     for controls in log.orders.during(first, log.head):
         policy = log.edits.policy_at(position := max(first, controls.position))
         for kind in policy.actions.keys() - policy.signals.keys() - policy.conditions.keys():
-            if controls.mode(kind) == "shadow":
+            if controls.modes.of_any_target(kind) == {"shadow"}:
                 in_shadow.add(kind)
             else:
-                real_from.setdefault(
-                    kind, log.time_at(position) - LOG_TIME_ERROR_S - record.run.clock_error_s
-                )
+                real_from.setdefault(kind, log.time_at(position) - LOG_TIME_ERROR_S - record.clock_error_s)
     for kind in sorted(in_shadow):
         until = min(real_from.get(kind, inf), outages.log_time_right_until)
         early = (call for call in record.all(PagerCall) if call.time < until)
@@ -148,10 +159,26 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
         findings.expect(Check.QUIET_SHADOW, not keys, lambda: f"{kind} was in shadow, and paged as {keys}")
 
 
+def _may_be_in_shadow(log: Log, decision: Decision, shadowed: set[tuple[str, str | None]]) -> bool:
+    """A step that follows a shadow is one too, and so is the undo of a shadow.
+
+    `shadowed` has the kind and target of each earlier action that may have been a shadow.
+    """
+    policy, name = log.edits.policy_at(decision.position), decision.kind or ""
+    undone = policy.actions[name].undoes if name in policy.actions else None
+    earlier = *policy.steps_before(name), *filter(None, [undone])
+    names = name, *(each for each in earlier if (each, decision.about) in shadowed)
+    return any(log.orders.mode_at(replace(decision, kind=each)) == "shadow" for each in names)
+
+
 def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
     decided = {decision.about for decision in history.decisions}
+    shadowed: set[tuple[str, str | None]] = set()
     for decision in history.decisions:
-        if log.orders.at(decision.position).mode(decision.kind or "") == "shadow":
+        action = decision.action
+        if action and ((view := history.states.get(action.id)) is None or view.state == "shadow"):
+            shadowed.add((action.kind, action.target))
+        if _may_be_in_shadow(log, decision, shadowed):
             continue
         if decision.cause and decision.cause.name not in decided:  # Otherwise an action may fit the cause.
             yield OwedPage(Check.OUTAGE_PAGES, history.first_seen[decision.number], [{"outage"}])
@@ -162,13 +189,16 @@ def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
 
 def _is_over_before_its_page(log: Log, history: History, id_: str, raised_at: list[float]) -> bool:
     """Says whether an action's wait for approval ended before its incident's page could be raised again."""
-    decision, action = history.acts[id_]
+    decision, _ = history.acts[id_]
     due = [time + RAISED_AGAIN_S for time in raised_at if time <= history.first_seen[decision.number]]
-    if not due or (position := log.first_at(max(due))) <= decision.position:
-        return False
-    modes = {controls.mode(action.kind) for controls in log.orders.during(decision.position, position)}
+    noticed = decision.time + NOTICED_S
+    return bool(due) and not _still_waits(log, history, id_, log.first_at(max(noticed, *due)))
+
+
+def _still_waits(log: Log, history: History, id_: str, position: int) -> bool:
     has_ended = (history.states[id_].finished_position or inf) <= position
-    return has_ended or modes != {"approve"} or not history.awaits_approval(log, decision, action, position)
+    has_moved_on = has_ended or log.orders.is_claimed(id_, position)
+    return not has_moved_on and history.awaits_approval(log, *history.acts[id_], position)
 
 
 def _for_actions(
@@ -181,7 +211,7 @@ def _for_actions(
             unknown[read.id] = min(read.returned, unknown.get(read.id, inf))
     for id_, (decision, action) in history.acts.items():
         view = history.states.get(id_)
-        waits = log.orders.at(decision.position).mode(action.kind) == "approve"
+        waits = log.orders.mode_at(decision) == "approve"
         is_owed = waits and decision.number not in history.requests and view and view.state != "shadow"
         if is_owed and not _is_over_before_its_page(log, history, id_, raised_at.get(id_, [])):
             yield OwedPage(Check.APPROVAL_PAGES, history.first_seen[decision.number], [{"approve", id_}])

@@ -261,7 +261,7 @@ class Fold:
         return self._readings[known].state is State.CLEAR or bool(self._doubts) or was_reset
 
     @property
-    def _was_clear(self) -> bool:
+    def was_clear(self) -> bool:
         """Whether its last known state is clear."""
         known = (each.state for each in reversed(self._readings) if each.state is not State.UNKNOWN)
         return next(known, None) is State.CLEAR
@@ -323,6 +323,10 @@ class Fold:
                 break
         return not surely and self._has_run_across_notices(date)
 
+    def shows_since(self, state: State, date: float, surely: bool) -> bool:
+        """As `has_run_since`, for a series that may be in that state."""
+        return self.has_run_since(date, surely)
+
     def _has_run_across_notices(self, date: float) -> bool:
         """If those that may only have repeated the version that ran reset nothing."""
         if not self._unsure_resets:
@@ -341,7 +345,14 @@ class Fold:
             return True
         if surely:
             return self.has_run_since(max(self._reset_at, 0), surely=True)
-        return self.possible != State.CLEAR or self.has_run_since_a_reset()
+        if self.possible != State.CLEAR or self.has_run_since_a_reset():
+            return True
+        return bool(self._unsure_resets) and self.has_run_since(self._surely_reset_at(), surely=False)
+
+    def _surely_reset_at(self) -> float:
+        """Returns the date of the last deploy that may reset it, among those that cannot be mere repeats."""
+        resets = (each for each in reversed(self._happened) if each.reset is not Reset.NEVER)
+        return next((each.date for each in resets if each.position not in self._unsure_resets), -math.inf)
 
     def succeed(self, predecessor: "Fold") -> None:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""
@@ -525,7 +536,7 @@ class _AnyOf(Fold):
 
     @property
     def remembered_state(self) -> State:
-        kept = [each.state for each in self._folds if each.state is not State.UNKNOWN or not each._was_clear]
+        kept = [each.state for each in self._folds if each.state is not State.UNKNOWN or not each.was_clear]
         return State(_of_all([*kept])) if kept else self.state
 
     @property
@@ -550,8 +561,8 @@ class _AnyOf(Fold):
         return [variant for fold in self._folds for variant in fold._variants]
 
     @property
-    def _was_clear(self) -> bool:
-        return all(fold._was_clear for fold in self._folds)
+    def was_clear(self) -> bool:
+        return all(fold.was_clear for fold in self._folds)
 
     def supports_an_undo(self, surely: bool) -> bool:
         counted = [fold for fold in self._folds if surely or not fold.may_be_replaced]
@@ -593,6 +604,12 @@ class _AnyOf(Fold):
 
     def has_run_since(self, date: float, surely: bool) -> bool:
         return (all if surely else any)(fold.has_run_since(date, surely) for fold in self._speakers)
+
+    def shows_since(self, state: State, date: float, surely: bool) -> bool:
+        """If the subject is clear, then a variant that may fire does not, and speaks no more than another."""
+        if state is State.CLEAR and not surely:
+            return any(fold.shows_since(state, date, surely) for fold in self._folds)
+        return self.has_run_since(date, surely)
 
     def has_run_since_a_reset(self) -> bool:
         return all(fold.has_run_since_a_reset() for fold in self._folds)

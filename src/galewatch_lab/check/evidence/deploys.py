@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from itertools import islice, product, takewhile
 from typing import NamedTuple
 
@@ -61,6 +62,17 @@ class Witness(NamedTuple):
     """Its states."""
     on_version: Answers
     """Whether it speaks of the version in question."""
+
+
+@dataclass
+class _Kept:
+    """What `proposals` found of a service, and for how long that holds."""
+
+    readings: list[Reading] = field(default_factory=list)
+    until: float = math.inf
+    """A log time."""
+    while_well: set[tuple[Member, Condition]] = field(default_factory=set)
+    """It holds only while these have had no bad sample."""
 
 
 class _Said(NamedTuple):
@@ -130,10 +142,11 @@ class Deploys:
         self.paused: dict[str, Pause] = {}
         self.relabelled_at: dict[str, int] = {}
         """Where new labels last gave a service another override."""
-        self._readings: dict[str, dict[object, tuple[list[Reading], float]]] = defaultdict(dict)
-        """By service: what `proposals` last found, and the log time up to which that holds."""
-        self._holds_until = math.inf
-        """That time, for the reading that is being worked out."""
+        self._readings: dict[str, dict[object, _Kept]] = defaultdict(dict)
+        self._read_up_to: dict[str, float] = {}
+        """By service: its kept readings need no more of a series than its first sample after this date."""
+        self._reading = _Kept()
+        """The one that is being worked out."""
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -154,6 +167,11 @@ class Deploys:
         if service is None:
             self._readings.clear()
         else:
+            self._readings.pop(service, None)
+
+    def note_sample(self, service: str, follows: float) -> None:
+        """Call it for each sample that is in order, with the date of the one before it in its series."""
+        if follows <= self._read_up_to.get(service, math.inf):
             self._readings.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
@@ -326,16 +344,28 @@ class Deploys:
         unless = tuple(each.failing_before_deploy for each in kind.unless)
         key = kind.reverts_deploy_within_s, unless, self.paused.get(service.id)
         known = self._readings[service.id]
-        if key not in known or known[key][1] < time:
-            self._holds_until = math.inf
-            readings = list(self._read(kind, service, time))
-            known[key] = readings, self._holds_until
-        return known[key][0]
+        if key not in known or not self._holds(service.id, known[key], time):
+            kept = self._reading = _Kept()
+            kept.readings = list(self._read(kind, service, time))
+            known[key], self._read_up_to[service.id] = kept, self._last_change_of_version(service.id)
+        return known[key].readings
+
+    def _holds(self, service: str, kept: _Kept, time: float) -> bool:
+        return time <= kept.until and not any(
+            self._kept(service, condition.signal, member).within(condition.fires.interval)
+            for member, condition in kept.while_well
+        )
+
+    def _last_change_of_version(self, service: str) -> float:
+        """Returns the date of its newest release, or of an instance's change in place if that is later."""
+        members = self.roster(service).present.values()
+        in_place = (each.joined.date for each in members if each.listed_at < each.joined.position)
+        return max([self.versions(service).newest.date, *in_place])
 
     def _is_within(self, since: float, within_s: float, time: float) -> bool:
         if time - since > within_s:
             return False
-        self._holds_until = min(self._holds_until, since + within_s - ROUNDING_S)
+        self._reading.until = min(self._reading.until, since + within_s - ROUNDING_S)
         return True
 
     def _read(self, kind: Kind, service: Subject, time: float) -> Iterator[Reading]:
@@ -627,7 +657,9 @@ class Deploys:
         if history.is_plain:
             word, until = tells(member, kept, condition, start, end, time)
             if time > -math.inf or word is not Tells.AWAITED:
-                self._holds_until = min(self._holds_until, until)
+                self._reading.until = min(self._reading.until, until)
+            if word is Tells.WELL and not count_before(kept.valued, min(end, member.left)):
+                self._reading.while_well.add((member, condition))
         fires = condition in history and history[condition].before(*min(end, member.left))[0]
         if self._has_unplaced(service, condition.signal, member, kept, end):
             word = Tells.BLURRED
@@ -702,7 +734,7 @@ class Deploys:
             )
             until = NEVER if member.version else last
             unplaced = self._log.unplaced.get((service, signal, member.name.id or member.name.host), [])
-            maybe |= any(first.date <= each.date < min(until, member.left).date for each in unplaced)
+            maybe |= bisect_left(unplaced, (first.date,)) < bisect_left(unplaced, min(until, member.left)[:1])
             if count_between(self._kept(service, signal, member).all, first, until):
                 maybe, timely = True, self._kept(service, signal, member, successor.position)
                 if not may_be_old and count_between(timely.valued, first, until):

@@ -30,7 +30,7 @@ def tells(
     member: Member, kept: Stretch, condition: Condition, start: Moment, end: Moment, time: float
 ) -> tuple[Tells, float]:
     """Also returns the log time up to which that holds, if all further samples are dated after `end` and
-    follow one that is."""
+    follow one that is. If it is well by its later samples alone, then none of them may be bad either."""
     replaced = end.date
     end, (low, high) = min(end, member.left), condition.fires.interval
     samples, bad = kept.valued, kept.within((low, high))
@@ -44,7 +44,7 @@ def tells(
         if time <= (until := member.joined.date + SCRAPE_S + LATE_S):
             return Tells.AWAITED, until
     if samples and not before and member.version and was_listed_late:  # Its later samples speak for it.
-        return (Tells.BLURRED, math.inf) if bad else (Tells.WELL, -math.inf)
+        return Tells.BLURRED if bad else Tells.WELL, math.inf
     if before and count == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
         gaps = gaps or [SCRAPE_S / condition.samples]  # One sample is good for a usual scrape.

@@ -154,7 +154,9 @@ class Evidence(EvidenceStore):
                 return [], too_few
             return backers, too_few
         folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
-        backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
+        backers = [
+            fold for fold in folds if _is(fold, wanted, surely) and fold.shows_since(wanted, since, surely)
+        ]
         if kind.undoes:
             backers = [fold for fold in backers if fold.supports_an_undo(surely)]
         if kind.undoes and wanted is State.CLEAR:
@@ -235,6 +237,22 @@ class Evidence(EvidenceStore):
         if not kind.has_joint_symptom:
             return [False]
         return [True] if _symptom_key(kind, subject) in self._come else [False, True]
+
+    def failing_racks(self, kind: Kind, service: Subject) -> set[str]:
+        """Returns the racks of a service's instances that surely show the kind's symptom, if any can."""
+        fleet, policy = self.epoch
+        if service.type != "service" or kind.undoes or kind.reverts_deploy_within_s:
+            return set()
+        names = (
+            name for each in kind.when if each.state == "firing" for name in policy.members(each.condition)
+        )
+        return {
+            fleet.hosts[instance.host].rack
+            for name in names
+            for number in self._series.about(self.epoch, policy.conditions[name].signal, service)
+            if isinstance(instance := self._series.name_of(number)[1], InstanceName)
+            if self._read(None, name, [number])[0].possible == State.FIRING
+        }
 
     def has_no_series(self, kind: Kind, subject: Subject) -> bool:
         """Whether nothing could show its symptom, as when that is about the instances of an empty host."""

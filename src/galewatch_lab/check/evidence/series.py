@@ -11,7 +11,30 @@ from galewatch_lab.check.evidence.stretch import LOG_END, Happened, Place, Reset
 from galewatch_lab.check.policy import LATE_S, WINDOW, Condition
 
 
+class _WithLateSamples:
+    """Folds of a history that has ended, with samples that came too late for it. Each is folded in once."""
+
+    def __init__(self, own: list[Happened]) -> None:
+        self._own, self.own_count = own, len(own)
+        self._folds: dict[tuple[Condition, Place], tuple[Fold, list[Happened], set[int]]] = {}
+        """Each with its history, and the positions of the late samples in that."""
+
+    def fold(self, condition: Condition, late: list[Happened], end: Place) -> Fold:
+        if (condition, end) not in self._folds:
+            happened = list(self._own)
+            self._folds[condition, end] = (fold := Fold(condition, happened)), happened, set()
+            fold.refold(0)
+        fold, happened, placed = self._folds[condition, end]
+        if new := [sample for sample in late if sample.position not in placed]:
+            placed.update(sample.position for sample in new)
+            start = bisect_left(happened, min(new))
+            happened[start:] = sorted([*happened[start:], *new])
+            fold.refold(start)
+        return fold
+
+
 class SeriesHistory:
+    _with_late: _WithLateSamples | None = None
     lag: Lag | None = None
     """None while no lag is remembered."""
     replaced = Veil.NONE
@@ -92,9 +115,9 @@ class SeriesHistory:
 
     def fires_with(self, condition: Condition, late: list[Happened], end: Place) -> bool:
         """Whether it fired just before `end`, if these samples are put in their places among its own."""
-        fold = Fold(condition, sorted([*self._happened, *late]))
-        fold.refold(0)
-        return fold.before(*end)[0] == State.FIRING
+        if self._with_late is None or self._with_late.own_count != len(self._happened):
+            self._with_late = _WithLateSamples(self._happened)
+        return self._with_late.fold(condition, late, end).before(*end)[0] == State.FIRING
 
     def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
         """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
@@ -179,7 +202,7 @@ class SeriesHistory:
         """The samples at those positions lose their values."""
         for other in self.variants[1:]:
             other.retract(first, last, position)
-        self._was_retracted = True
+        self._was_retracted, self._with_late = True, None
         self._stretches.clear()
         for samples in self._happened, self._window, self._arrived:
             samples[:] = [
@@ -207,10 +230,12 @@ class SeriesHistory:
         lag = self.lag or Lag()
         for fold in self._folds.values() if lag_s > LATE_S else ():
             fold.expect_late_sample()
+        if has_lapsed and any(fold.was_clear for fold in self._folds.values()):
+            lag.may_be_forgotten()
         has_a_new_end = lag.hear(time, lag_s, gap_s if gap_s < math.inf else self.interval_s)
         if has_lapsed:
             lag.may_wait_again(time, gap_s)
-        self.lag = lag if lag.least_s else None
+        self.lag = lag if lag.is_remembered else None
         return has_a_new_end or has_lapsed
 
     def follow_lag(self, time: float) -> bool:
@@ -242,16 +267,19 @@ class SeriesHistory:
 
     def continue_runs(self, predecessors: list["SeriesHistory"], position: int) -> None:
         """If all its samples are bad, they may continue a run that its exporter began before a move."""
-        own = self._bad_run()
-        if own and len(own) == len(self._happened):
-            earlier = [date for series in predecessors for date in series._bad_run() if date < own[-1]]
-            for fold in self._folds.values() if earlier else ():
-                fold.may_fire_by(earlier + own, position)
+        for fold in self._folds.values():
+            own = self._bad_run(fold)
+            if own and len(own) == len(self._happened):
+                dates = (date for series in predecessors for date in series._bad_run(fold))
+                if earlier := [date for date in dates if date < own[-1]]:
+                    fold.may_fire_by(earlier + own, position)
 
-    def _bad_run(self) -> list[float]:
-        """Gives the dates of its last samples, newest first, as far back as they are bad."""
+    def _bad_run(self, fold: Fold) -> list[float]:
+        """Gives the dates of its last samples, newest first, as far back as that fold's condition is met."""
         samples = (each for each in reversed(self._happened) if each.what == "sample")
-        return [each.date for each in takewhile(lambda each: self.is_bad(each.value), samples)]
+        return [
+            each.date for each in takewhile(lambda each: fold.leads_to(each.value) is State.FIRING, samples)
+        ]
 
     def set_interval(self, interval_s: float) -> None:
         self.interval_s = interval_s
@@ -311,7 +339,7 @@ class SeriesHistory:
         return bool(earlier) and not any(self.is_bad(each.value) for each in earlier)
 
     def _insert(self, happened: Happened) -> bool:
-        at = bisect_left(self._happened, happened)
+        at, self._with_late = bisect_left(self._happened, happened), None
         self._happened.insert(at, happened)
         changed = [fold.refold(at) for fold in self._folds.values()]
         return any(changed) or at < len(self._happened) - 1

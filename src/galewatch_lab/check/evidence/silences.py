@@ -51,6 +51,8 @@ class Silence(Fold):
         if math.isnan(value) or time - ts > unknown_after_s:
             self._sure_runs.clear()
             self._possible |= State.UNKNOWN * (not self.has_reported)
+            if not math.isnan(value) and self._possible != State.FIRING:  # It ends none, but may put one off.
+                self._flowed_s, self._is_pending = flow.steady_s, False
             return
         self._sure_runs[variant] += ts > self._newest_sent
         self._dates.append(date := min(ts, time))

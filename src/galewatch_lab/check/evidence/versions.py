@@ -211,13 +211,11 @@ class Versions:
         may_be_unknown: Callable[[Release, Release], bool],
     ) -> set[Running]:
         """More than one if it is in doubt whether a version was failing when it was replaced, or served."""
-        possible = {Running(self._releases[0].version)}
-        for at, release in enumerate(self._releases[1:], 1):
+        start = self._last_restored()
+        possible = {Running(self._releases[start].version)}
+        for at, release in enumerate(self._releases[start + 1 :], start + 1):
             old, origin = self._releases[at - 1], self.origin(self._releases[at - 1])
             if release.version == old.version:
-                continue
-            if release.by == "rollback":
-                possible = {Running(release.version)}
                 continue
             served = {True} if "rollback" in (old.by, origin.by) else has_served(origin, release)
             # If the version before was rolled back, this deploy's `to` is what that restored.
@@ -235,6 +233,12 @@ class Versions:
                 for now in _after(before, release, deployed, passed_over=failing or is_unfit)
             }
         return possible
+
+    def _last_restored(self) -> int:
+        """Returns the place of the last rollback that changed the version, or 0. Nothing before counts."""
+        releases = self._releases
+        rollbacks = (at for at in range(len(releases) - 1, 0, -1) if releases[at].by == "rollback")
+        return next((at for at in rollbacks if releases[at].version != releases[at - 1].version), 0)
 
 
 def _after(before: Running, release: Release, deployed: float, passed_over: bool) -> list[Running]:

@@ -38,7 +38,7 @@ class History:
         self.undated = {notice.position for notice in record.all(Undated)}
         """The positions of the deploy notices that were sent with no time."""
         self.telemetry = record.all(Telemetry)
-        self._skew = record.run.clock_error_s
+        self._skew = record.clock_error_s
         self.acknowledged = sorted(
             ((answers[0], batch) for batch in record.all(Batch) if (answers := acknowledgements(batch))),
             key=lambda pair: pair[0].first,
@@ -113,11 +113,12 @@ class History:
 
     def approval_late_s(self, log: Log, act: Decision, action: Action, position: int) -> float | None:
         """How long after its expiry this action was approved, up to there. None if it needs no approval."""
-        controls = log.orders.at(position)
-        if controls.mode(action.kind) != "approve" or self.operator_asked(act, position + 1):
+        mode = log.orders.mode_of(action, act.position, position)
+        if mode != "approve" or self.operator_asked(act, position + 1):
             return None
-        approved = log.orders.approval(action.id, max(controls.modes[action.kind][0], act.position), position)
-        due = log.orders.approval_due(action.kind, act.position, position)
+        since, _ = log.orders.wait_for_approval(action, act.position, position)
+        approved = log.orders.approval(action.id, since, position)
+        due = log.orders.approval_due(action, act.position, position)
         return inf if approved is None else log.time_at(approved) - due
 
     def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:

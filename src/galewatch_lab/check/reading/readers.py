@@ -143,17 +143,21 @@ class _Texts:
     def __init__(self) -> None:
         self._matches: dict[bytes, tuple[float, Counter[float]]] = {}
         """For each line that matched: its date, and how often it came at each log time."""
+        self._timely: set[bytes] = set()
         self._newest = -math.inf
 
-    def add_match(self, event: Event, date: float, time: float) -> None:
-        self._matches.setdefault(_canonical(event), (date, Counter()))[1][time] += 1
+    def add_match(self, event: Event, date: float, time: float, is_timely: bool) -> None:
+        """A line that is too old to be a sample itself may still count in the windows of later ones."""
+        self._matches.setdefault(line := _canonical(event), (date, Counter()))[1][time] += 1
+        if is_timely:
+            self._timely.add(line)
 
     def counts(self, date: float, within_s: float) -> list[float]:
         """Equal lines count once, unless one request has them. The log does not show where requests end."""
-        times = [its for then, its in self._matches.values() if date - within_s < then <= date]
-        most = sum(max(its.values()) for its in times)
+        times = {line: its for line, (then, its) in self._matches.items() if date - within_s < then <= date}
+        least, most = len(times.keys() & self._timely), sum(max(its.values()) for its in times.values())
         is_late, self._newest = date < self._newest, max(date, self._newest)
-        return [*range(len(times), most + 1), *_ANYTHING * is_late]
+        return [*range(least, most + 1), *_ANYTHING * is_late]
 
 
 class Meters:
@@ -189,8 +193,8 @@ class Meters:
                 name: its for name, its in (event.labels or {}).items() if name in self._named[event.signal]
             }
             texts = self._texts[series][variant := variant_of(replace(event, labels=labels))]
-            if is_fresh and re2.search(signal.pattern, event.text or ""):
-                texts.add_match(event, date, time)
+            if re2.search(signal.pattern, event.text or ""):
+                texts.add_match(event, date, time, is_fresh)
             return Measured(texts.counts(date, signal.within_s), variant)
         if signal.rate_s and is_fresh:
             counter = self._counters[series][variant]

@@ -17,7 +17,7 @@ class Stamp(NamedTuple):
 
 
 def read_stamps(record: Record, log: Log, history: History) -> list[Stamp]:
-    slack = LOG_TIME_ERROR_S + record.run.clock_error_s
+    slack = LOG_TIME_ERROR_S + record.clock_error_s
     stamps = []
     for answer, batch in history.acknowledged:
         if batch.count and answer.first <= log.head:

@@ -138,19 +138,24 @@ class ActionChecks:
         undoes_nothing = bool(
             undone and subject in self._needs.rehearsed and self._world.pointless(remedy, subject)
         )
+        if decision.number in self._history.requests:
+            may_be_shadow = frozenset({controls.mode(kind, subject) == "shadow"})
+        else:
+            may_be_shadow = self._trials.shadow_answers(remedy, subject, controls)
         if not self._shadow and action.id in self._history.states:
             self._findings.expect(
                 Check.SHADOW,
-                self.is_rehearsal(action) == (controls.mode(kind) == "shadow" or undoes_nothing),
+                self.is_rehearsal(action) in ({True} if undoes_nothing else may_be_shadow),
                 lambda: (
-                    f"{decision.label} is {self._history.states[action.id].state}, under {controls.modes}"
+                    f"{decision.label} is {self._history.states[action.id].state}, "
+                    f"and its own mode is {controls.mode(kind, subject)}"
                 ),
             )
 
     def no_look_alike(self, decision: Decision, action: Action, subject: Subject) -> None:
-        episode = self.episodes[decision.number] = self._needs.episode(
-            self._remedy(action), subject
-        ) or Episode(0, 0)
+        episode = self._needs.episode(self._remedy(action), subject) or Episode(0, 0)
+        racks = self._world.evidence.failing_racks(self._world.policy.actions[action.kind], subject)
+        self.episodes[decision.number] = episode._replace(racks=tuple(sorted(racks)))
         if not self._findings.expect(
             Check.LOOK_ALIKE,
             not self._world.look_alike(action.kind, subject, self._time, surely=True),
@@ -178,12 +183,15 @@ class ActionChecks:
         if (holder := ledger.holding[remedy].get(subject.id)) and not ledger.of[subject].unfinished:
             self._findings.expect(
                 Check.OTHER_CAUSE,
-                not holder.bypassed or self._log.orders.at(self._position()).mode(remedy.kind) == "shadow",
+                not holder.bypassed or self._log.orders.mode_at(decision) == "shadow",
                 lambda: f"{decision.label}: another kind's undo had returned the host to service",
             )
 
     def set_aside(self, decision: Decision, subject: Subject) -> None:
-        if decision.rule == "unless":
+        """A rollback in shadow reads the service's past as if its earlier shadows had run."""
+        kind = self._world.policy.actions.get(decision.kind or "")
+        follows_a_shadow = subject in self._needs.rehearsed and self._log.orders.mode_at(decision) == "shadow"
+        if decision.rule == "unless" and not (follows_a_shadow and kind and kind.reverts_deploy_within_s):
             self._findings.expect(
                 Check.ONLY_LOOK_ALIKES,
                 self._world.look_alike(decision.kind or "", subject, self._time, surely=False),

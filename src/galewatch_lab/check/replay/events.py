@@ -44,6 +44,8 @@ class Events:
         self._scrapes = Scrapes(history.telemetry, log.labels, lambda: world.policy)
         self._lapsing: dict[tuple[int, int], float] = {}
         """The series and variants that may fall silent, each with the date of its newest sample."""
+        self._looks_at: dict[tuple[int, int], float] = {}
+        """When each of them is next looked at. One look stands for all the samples that come before it."""
         self.silent_at: int | None = None
         self._owed: set[tuple[str, ...]] = set()
         self._turned_at: dict[Subject, float] = {}
@@ -96,8 +98,11 @@ class Events:
             if isinstance(name, InstanceName):
                 unplaced = self._log.unplaced[name.service, signal, name.id or name.host]
                 insort(unplaced, Unplaced(ts, position, value))
-                self._sampled_at.pop(Subject("service", name.service), None)
-                evidence.deploys.forget_readings(name.service)
+                service = Subject("service", name.service)
+                # A host that has left may report for the rest of the run, which says nothing of its own time.
+                if name.id or ts <= self._turned_at.get(service, math.inf):
+                    self._sampled_at.pop(service, None)
+                    evidence.deploys.forget_readings(name.service)
             return
         history, subjects = evidence.history(number)
         if self._world.brakes.rules:
@@ -105,9 +110,10 @@ class Events:
         if evidence.silences.are_declared:
             self._hear(sample, subjects)
         series, owner = history.variant(variant), subjects[0]
-        is_routine = self._turned_at.get(owner, -math.inf) < series.newest <= ts and not series.silent
-        if not is_routine or self._scrapes.requests:
-            evidence.deploys.forget_readings(owner.id)  # Only such a sample can speak of an earlier version.
+        if ts < series.newest or series.silent or self._scrapes.requests:
+            evidence.deploys.forget_readings(owner.id)
+        else:
+            evidence.deploys.note_sample(owner.id, series.newest)
         if self._scrapes.requests and (request := self._scrapes.request_at(position)):
             taken = self._scrapes.hear(request, sample, series, subjects[0])
             self._agenda.at(
@@ -174,7 +180,7 @@ class Events:
             )  # It is so late that it fell silent between two samples.
             self._world.evidence.deploys.forget_readings(subjects[0].id)
         if series.note_lag(self._agenda.time, lag_s, gap_s, has_lapsed) and series.lag:
-            for time in series.lag.changes_at:
+            for time in sorted(end for end in series.lag.changes_at if end > -math.inf):
                 self._agenda.at(self._log.first_at(time), Step.SILENCE, look_again)
 
     def _owe_a_page_if_held(self, number: int, held_s: float) -> None:
@@ -186,8 +192,8 @@ class Events:
 
     def _owe_once(self, check: Check, since: float, *words: str) -> None:
         """Of a page that is about no one kind. None is required while any kind is in shadow."""
-        modes = map(self._reviews.controls.mode, self._world.policy.actions)
-        if words not in self._owed and "shadow" not in modes:
+        modes = map(self._reviews.controls.modes.of_any_target, self._world.policy.actions)
+        if words not in self._owed and not any("shadow" in each for each in modes):
             self._owed.add(words)
             self._needs.owed.append(OwedPage(check, since, [set(words)]))
 
@@ -228,13 +234,22 @@ class Events:
     def _watch(self, number: int, variant: int, newest: float) -> None:
         self._lapsing[number, variant] = newest
         silent_from = newest + self._world.policy.unknown_after_s + ROUNDING_S
-        self._agenda.at(
-            self._log.first_at(silent_from), Step.SILENCE, partial(self._lapse, number, variant, newest)
-        )
+        if silent_from < self._looks_at.get((number, variant), math.inf):
+            self._looks_at[number, variant] = silent_from
+            look = partial(self._lapse, number, variant, silent_from)
+            self._agenda.at(self._log.first_at(silent_from), Step.SILENCE, look)
 
-    def _lapse(self, number: int, variant: int, newest: float) -> None:
-        series = self._world.evidence.history(number)[0].known(variant)
-        if (
+    def _lapse(self, number: int, variant: int, due: float) -> None:
+        if self._looks_at.get((number, variant)) != due:
+            return
+        del self._looks_at[number, variant]
+        series, newest = (
+            self._world.evidence.history(number)[0].known(variant),
+            self._lapsing[number, variant],
+        )
+        if self._agenda.time < newest + self._world.policy.unknown_after_s + ROUNDING_S:
+            self._watch(number, variant, newest)
+        elif (
             series
             and series.is_live
             and series.newest == newest < self._agenda.time - self._world.policy.unknown_after_s

@@ -38,6 +38,8 @@ class Episode(NamedTuple):
     settled: int
     """Where they became true. A vote that was formed from here on is beyond doubt about this episode."""
     dismissed: bool = False
+    racks: tuple[str, ...] = ()
+    """For an action on a service that is no rollback: where its instances surely failed as it committed."""
 
 
 @dataclass
@@ -51,6 +53,8 @@ class _Case:
     """A need that was met. It counts as required if its symptom lasts."""
     declined_in_shadow: bool | None = None
     """None unless it would be right but for shadow mode."""
+    yields_to_shadows: bool = False
+    """Another target's shadow has blocked it in this episode."""
     blocked_since: float | None = None
     blockers: set[str] = field(default_factory=set)
     """The rules that have blocked it since then."""
@@ -115,7 +119,7 @@ class Needs:
             case.declined_in_shadow = decision.outcome in ("no_action", "escalated")
         if case.right and decision.outcome == "blocked" and self._may_yield_to_shadows(decision, subject):
             self._close(case.right, decision.time)
-            case.right = None
+            case.right, case.yields_to_shadows = None, True
         if case.right and decision.outcome == "escalated":
             case.right.escalated = True
         if decision.rule == "cause":
@@ -132,7 +136,7 @@ class Needs:
     def _may_yield_to_shadows(self, decision: Decision, subject: Subject) -> bool:
         """Whether a need in shadow is blocked by a rule that counts other targets' shadow actions."""
         return (
-            self._log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
+            self._log.orders.mode_at(decision) == "shadow"
             and isinstance(self._world.policy.rules.get(decision.rule), Budget | Exclusive | Keep)
             and bool(self.rehearsed - {subject})
         )
@@ -198,8 +202,8 @@ class Needs:
             conflicts = list(self._conflicts(remedy, subject, time, controls)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
-            shadowed = controls.mode(name) == "shadow"
-            if shadowed and not (fresh or case.right):
+            shadowed = True in self._trials.shadow_answers(remedy, subject, controls)
+            if shadowed and not ((fresh and not case.yields_to_shadows) or case.right):
                 # An action that never ran may have blocked it, or may stand in its place.
                 case.declined_in_shadow = declined if right and not look_alike else None
                 right = False
@@ -209,7 +213,7 @@ class Needs:
                 self._close(case.right, time)
                 case.right = None
             elif case.right is None:
-                declined |= bool((case.episode and case.episode.dismissed) or is_blamed_elsewhere)
+                declined |= is_blamed_elsewhere or self._is_dismissed(name, subject)
                 onset = case.episode.onset if case.episode else position
                 params = [each for each in world.params(kind, subject, time) if each is not None]
                 due = min(since, self._held_back_since(kind, subject, time))
@@ -224,6 +228,11 @@ class Needs:
                 self._follow_wait(name, subject, case, paging, time)
             if kind.reverts_deploy_within_s:
                 self._follow_deploy(name, subject, case, position)
+
+    def _is_dismissed(self, kind: str, subject: Subject) -> bool:
+        """Says whether a dismissal stands for any of the kind's items. The others then wait too."""
+        episodes = (case.episode for remedy, case in self._cases[subject].items() if remedy.kind == kind)
+        return any(episode.dismissed for episode in episodes if episode)
 
     def _held_back_since(self, kind: Kind, subject: Subject, time: float) -> float:
         """Returns when the action would have been right, had it not just waited for a sender's backlog."""
@@ -241,7 +250,7 @@ class Needs:
             and kind.labels
             and kind.target == subject.type
             and world.epoch.fleet.knows(subject)
-            if not (kind.after or controls.forbids(name, subject) or controls.mode(name) == "shadow")
+            if not (kind.after or controls.forbids(name, subject) or controls.mode(name, subject) == "shadow")
             and world.epoch.selects(kind.select, subject)
             if world.evidence.fires_unlabelled(kind, subject)
             and not world.look_alike(name, subject, time, surely=False)
@@ -314,7 +323,7 @@ class Needs:
 
     def _follow_episode(self, case: _Case, onsets: list[int | None], position: int) -> None:
         if None in onsets:
-            case.episode = None
+            case.episode, case.yields_to_shadows = None, False
         elif case.episode is None:
             earlier = (
                 case.onsets
@@ -389,7 +398,7 @@ class Needs:
             )
             and Remedy(name) not in self._world.ledger.of[service].vetoed
             and not any(
-                controls.forbids(name, service) or controls.mode(name) == "shadow"
+                controls.forbids(name, service) or controls.mode(name, service) == "shadow"
                 for controls in self._log.orders.during(since, position)
             )
         ):

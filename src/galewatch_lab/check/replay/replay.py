@@ -413,13 +413,7 @@ class Replay:
             taken.remedy, taken.subject, log.orders.at(position - 1), taken.by_operator
         ) or not self._history.awaits_approval(log, decision, action, position - 1):
             return False
-        # If the time allowed was changed while it waited, either will do.
-        modes = {each.modes.get(action.kind) for each in log.orders.during(decision.position, position)}
-        return any(
-            mode.mode == "approve"
-            and self._agenda.time - log.time_at(max(set_at, decision.position)) > mode.expires_s
-            for set_at, mode in filter(None, modes)
-        )
+        return self._agenda.time > log.orders.approval_due(action, decision.position, position - 1)
 
     def _watch_rollback(self, taken: Taken, due: float) -> None:
         looked_from = self._log.first_at(due)

@@ -1,6 +1,7 @@
 """The actions that were taken, and the policy's rules on what may be taken next."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -98,6 +99,8 @@ class Standing:
     departures_from: dict[Remedy, int] = field(default_factory=dict)
     """For each veto, the commit of the action that it went against. After a later departure, only a person
     can end it."""
+    cast_in_doubt: set[Remedy] = field(default_factory=set)
+    """The vetoes that may never have been cast, since the symptom may have gone before."""
     restored_in_doubt: set[Remedy] = field(default_factory=set)
     """The vetoes that a retraction brought back after an instance had left since the vetoed action.
     They may need a person."""
@@ -164,6 +167,8 @@ class Ledger:
         """Those of them that have no undo, and whose symptom may have gone."""
         self.commits: dict[str, list[Taken]] = defaultdict(list)
         """Of each kind, oldest first, but for those that were cancelled."""
+        self.ends: dict[str, list[float]] = defaultdict(list)
+        """When those of them that have ended did so, in order."""
         self._recents: dict[str, dict[float, _Recent]] = defaultdict(dict)
         """By kind and `within_s`. A long run has many commits, and every review asks about its budgets."""
 
@@ -221,7 +226,7 @@ class Ledger:
             for taken in standing.counted:
                 taken.orphaned, taken.left_labels = True, labels
                 if self.holding[taken.remedy].get(subject.id) is taken:
-                    self.maybe_over.discard(self.holding[taken.remedy].pop(subject.id))
+                    del self.holding[taken.remedy][subject.id]
                     if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
                         self.left_in_force[subject].append(taken)
                     if taken.action.kind in self._taking_out():
@@ -366,12 +371,16 @@ class Ledger:
         """
         fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
         members = self._members(rule, pool)
+        if pool is None:  # No action takes more than one place, which spares a large run from counting.
+            fewest = len(members) - len(fleet.unready_hosts) * (target == "host")
+            since = time - rule.within_s if rule.within_s else -math.inf
+            kinds = self._sharing_budget(rule)
+            committed = sum(len(self.commits[kind]) - bisect_left(self.ends[kind], since) for kind in kinds)
+            if (spare := rule.limit(fewest) - committed) > 0:
+                return spare
         unready = fleet.unready_hosts - {candidate} if target == "host" else ()
         absent = sum(host in members and not self._is_taken_out(host, not surely) for host in unready)
         limit = rule.limit(len(members) - absent)
-        spare = limit - sum(len(self.commits[kind]) for kind in self._sharing_budget(rule))
-        if rule.within_s and pool is None and spare > 0:  # This spares a large run from counting.
-            return spare
 
         def is_here(taken: Taken) -> bool:
             return (

@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 
 from galewatch_lab.check.api import Approve, Outcome
 from galewatch_lab.check.evidence.conditions import State, Veil
+from galewatch_lab.check.evidence.instances import Answers, answers
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.policy import Kind, Remedy
 from galewatch_lab.check.promises import Check, Findings, OwedPage
-from galewatch_lab.check.reading.controls import Retries
+from galewatch_lab.check.reading.controls import Controls, Retries
 from galewatch_lab.check.reading.coverage import Held
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import ROUNDING_S, Log
@@ -217,7 +218,7 @@ class Trials:
                     trial.may_be_judged_from = min(trial.may_be_judged_from, position)
                 trial.judged_by = position if trial.is_judged else math.inf
             if trial.page_from < math.inf:
-                self._follow_page(trial, time)
+                self._follow_page(trial, position)
         ladders = {trial: world.policy.ladder_of(trial.taken.action.kind) for trial in trials}
         trials[:] = [one for one in trials if ladders[one] or not one.is_judged or one.page_from < math.inf]
         for first in sorted({one.taken.remedy.of_kind(steps[0]) for one, steps in ladders.items() if steps}):
@@ -301,15 +302,15 @@ class Trials:
         self._of[trial.taken.subject].remove(trial)
         self._forget(trial)
 
-    def _follow_page(self, trial: _Trial, time: float) -> None:
-        if not self._wants_page(trial):
+    def _follow_page(self, trial: _Trial, position: int) -> None:
+        if not self._wants_page(trial, self._log.orders.at(position)):
             trial.page_from = math.inf
-        elif time >= trial.page_from + PAGE_STANDS_S:
+        elif self._log.time_at(position) >= trial.page_from + PAGE_STANDS_S:
             about = [{"better", trial.taken.action.kind}]
             self.owed.append(OwedPage(Check.NO_BETTER_PAGES, trial.page_from, about))
             trial.page_from = math.inf
 
-    def _wants_page(self, trial: _Trial) -> bool:
+    def _wants_page(self, trial: _Trial, controls: Controls) -> bool:
         world, subject, name = self._world, trial.taken.subject, trial.taken.action.kind
         policy, is_last = world.policy, world.ledger.of[subject].counted[-1:] == [trial.taken]
         if not is_last or trial.taken.by_operator or policy.actions.get(name) != trial.declared:
@@ -328,7 +329,7 @@ class Trials:
             world.epoch.selects(kind.select, subject)
             and (policy.item_names(step) or not world.evidence.lacking(kind, subject, surely=False))
             for step, kind in policy.actions.items()
-            if kind.after == name
+            if kind.after == name and controls.mode(step, subject) != "shadow"
         )
 
     # Retries
@@ -459,6 +460,22 @@ class Trials:
             del self._episode_ends[key]
             for trial in own:
                 self._drop(trial)
+
+    def shadow_answers(self, remedy: Remedy, subject: Subject, controls: Controls) -> Answers:
+        """Says whether the agent's action would be a shadow. Every step after a shadow is one.
+
+        An earlier step's mode does not count if the ladder has really got that far in this episode.
+        """
+        policy = self._world.policy
+        if controls.mode(remedy.kind, subject) == "shadow":
+            return answers(surely=True, maybe=True)
+        earlier = policy.steps_before(remedy.kind)
+        if not (
+            shadows := [at for at, step in enumerate(earlier) if controls.mode(step, subject) == "shadow"]
+        ):
+            return answers(surely=False, maybe=False)
+        real = self._steps(subject, policy.ladder_of(remedy.kind)[shadows[-1] :], remedy)
+        return answers(surely=not real, maybe=not all(one.is_step and not one.may_be_over for one in real))
 
     def _is_halted(self, trial: _Trial) -> bool:
         """Whether it, or every trial of some earlier step, was rejected or has lost its effect."""

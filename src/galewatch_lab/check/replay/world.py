@@ -94,6 +94,7 @@ class World:
         )
         standing.unfinished.remove(taken)
         taken.ended = time
+        ledger.ends[kind] += [time] * (outcome != "cancelled")
         self.waits.ended(taken)
         ledger.recount(kind)
         if outcome in ("failed", "overruled"):
@@ -218,6 +219,9 @@ class World:
         if remedy not in standing.vetoed:
             standing.vetoed_by[remedy] = set()
             standing.restored_in_doubt.discard(remedy)
+            standing.cast_in_doubt.add(remedy)
+        if not is_open:
+            standing.cast_in_doubt.discard(remedy)
         standing.vetoed.add(remedy)
         (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
@@ -293,6 +297,7 @@ class World:
                         is_open = False  # That recovery was in doubt, and there can have been no other.
                     if since == recovery.position and self._is_well_since_taken(remedy, subject):
                         is_open, standing.recovered[remedy] = True, recovery  # It came before the veto.
+                    is_open |= remedy in standing.cast_in_doubt and recovery.position > since
                     left_at = self.evidence.absences.last_left.get((subject, order.signal), -1)
                     if left_at >= standing.departures_from[remedy]:
                         standing.restored_in_doubt.add(remedy)
@@ -497,10 +502,10 @@ class World:
             yield from self._other_actions(remedy.of_kind(undone), subject)
             for each in self._with_same_effect(remedy.of_kind(undone), subject):
                 yield from self._unless_it_is_over(each, subject, time)
-            modes = {controls.mode(each.kind) for each in self._other_undos(remedy, subject)}
-            if controls.mode(remedy.kind) == "live" and "approve" in modes:
+            modes = {controls.mode(each.kind, subject) for each in self._other_undos(remedy, subject)}
+            if controls.mode(remedy.kind, subject) == "live" and "approve" in modes:
                 yield Conflict("other_cause", None, "another action's undo needs approval")
-            if controls.mode(remedy.kind) != "shadow" and "shadow" in modes:
+            if controls.mode(remedy.kind, subject) != "shadow" and "shadow" in modes:
                 yield Conflict("other_cause", OtherCause(), "another action's undo is in shadow")
             if remedy.item and self.policy.has_one_effect(undone):
                 yield from self._other_items(remedy.of_kind(undone), subject)
@@ -596,14 +601,16 @@ class World:
         """A kind in shadow mode is no cause for a real undo, unless it is really in force."""
         for name in self.policy.rivals_of(undone):
             kind, holders = self.policy.actions[name], self.ledger.holders_of(name, subject.id)
-            is_rehearsed = controls.mode(name) == "shadow" and not holders
+            is_rehearsed = controls.mode(name, subject) == "shadow" and not holders
+            earlier = {controls.mode(step, subject) for step in self.policy.steps_before(name)}
+            may_be_rehearsed = is_rehearsed or ("shadow" in earlier and not holders)
             if any(each.by_operator for each in holders):
                 yield Conflict("other_cause", None, f"a person's {name} is in force")
             elif self.evidence.symptom_stands(kind, subject, surely=False) and (
-                not is_rehearsed or controls.mode(undo) == "shadow"
+                not is_rehearsed or controls.mode(undo, subject) == "shadow"
             ):
                 is_untold = not holders and self.evidence.lacking(kind, subject, surely=False)
-                binding = not is_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
+                binding = not may_be_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
 

@@ -28,6 +28,7 @@ from galewatch_lab.check.api import (
     Steps,
     Tenant,
 )
+from galewatch_lab.check.clocks import Clock
 from galewatch_lab.check.fleet import as_patch
 from galewatch_lab.check.policy import Budget, Exclusive, Policy, Target, share_of
 from galewatch_lab.check.reading.history import History
@@ -53,6 +54,7 @@ _PRODUCER = "slice"
 
 class Slice(msgspec.Struct, frozen=True):
     run: Run
+    clocks: list[Clock]
     own: frozenset[str]
     producers: list[str]
     seen: list[Observation]
@@ -157,6 +159,7 @@ class _Cutter:
         inventory = Inventory(first.hosts, first.tenants, first.services)
         return Slice(
             replace(self._record.run, inventory=inventory, policy=self._policy, log="slice"),
+            list(self._record.clocks),
             frozenset(own),
             producers,
             seen,

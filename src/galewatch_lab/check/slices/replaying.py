@@ -29,6 +29,7 @@ from galewatch_lab.check.record import (
     Record,
     await_file,
     load_observations,
+    seen_path,
     uncollected,
     write_whole,
 )
@@ -121,8 +122,9 @@ def _replay_file(folder: Path, sent: SentSet) -> None:
 
 
 def _replay(folder: Path, part: Slice) -> _Found:
-    batches = load_observations([folder / "seen" / f"{producer}.jsonl" for producer in part.producers])
-    record, unused = Record(part.run, [*part.seen, *batches], _pages(folder, part)), Findings()
+    batches = load_observations([seen_path(folder, producer) for producer in part.producers], part.clocks)
+    record = Record(part.run, [*part.seen, *batches], _pages(folder, part), clocks=part.clocks)
+    unused = Findings()
     log = Log(record, 1, unused)
     history = History(record, log, unused)
     history.horizon = part.horizon

@@ -6,7 +6,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.native.layouts import PATTERN
-from galewatch.native.table import ConditionTable, Rule
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import Rule
 
 ROUNDING_S = 1e-6
 """As in `native/machine.h`."""

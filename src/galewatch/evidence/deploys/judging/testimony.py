@@ -35,7 +35,7 @@ from galewatch.evidence.deploys.traces import (
 from galewatch.evidence.frames.variants import labels_of
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
-from galewatch.native.table import Rule
+from galewatch.native.table_layout import Rule
 
 LONG_AGO: Moment = -math.inf, 0
 _AFTERWORD_S = 60.0

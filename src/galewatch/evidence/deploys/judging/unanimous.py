@@ -15,7 +15,7 @@ from galewatch.evidence.deploys.storage.instance_periods import first_sample
 from galewatch.evidence.deploys.storage.ledger import VersionLedger
 from galewatch.evidence.deploys.traces import Trace, TraceStanding, awaited_until, traces_at, word_of
 from galewatch.evidence.readings import Readings
-from galewatch.native.table import Rule
+from galewatch.native.table_layout import Rule
 
 
 class Review:

@@ -17,7 +17,8 @@ from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLed
 from galewatch.evidence.deploys.traces import Trace, traces_at, traces_in
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.parting import Parting
-from galewatch.native.table import VARIANTS_MAX, ConditionTable
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import VARIANTS_MAX
 from galewatch.policy.schema import Policy, Subject
 
 WHOLE_SERVICE = -1

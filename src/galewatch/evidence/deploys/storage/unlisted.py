@@ -22,7 +22,8 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
 from galewatch.evidence.rations import COMMON, Rations
 from galewatch.evidence.retraction import Retraction
-from galewatch.native.table import VARIANTS_MAX, ConditionTable
+from galewatch.native.table import ConditionTable
+from galewatch.native.table_layout import VARIANTS_MAX
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import World

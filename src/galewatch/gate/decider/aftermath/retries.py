@@ -13,8 +13,9 @@ from galewatch.errors import Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.aftermath.ladders import Ladders
 from galewatch.gate.decider.context import Component, Context
-from galewatch.gate.decider.target_state import OutcomeCheck, Retried, TargetState
+from galewatch.gate.decider.target_state import OutcomeCheck, Retried, TargetState, heeded
 from galewatch.gate.state.actions import number_of
+from galewatch.packed_dict import items_in_use
 from galewatch.policy.items import overlap
 from galewatch.policy.world import Need, split_key
 
@@ -38,7 +39,7 @@ class Retries(Component):
         """Lists the targets on which the agent had given up after this kind by the prefix, and still has.
         Each comes after the number of that action."""
         found, of = [], self._actions[kind].target
-        for key, state in self._targets.states.items():
+        for key, state in items_in_use(self._targets.states):
             if (
                 state.unfinished
                 or not (state.outcome_checks or state.in_force)
@@ -126,9 +127,8 @@ class Retries(Component):
         return bool(real[-1].failure) or has_settled
 
     def _judged_at(self, kind: str, state: TargetState) -> int:
-        return max(
-            [state.settled_at, *(check.judged_at for check in state.outcome_checks if check.kind == kind)]
-        )
+        real = heeded(state.outcome_checks, with_shadows=False)
+        return max([state.settled_at, *(check.judged_at for check in real if check.kind == kind)])
 
     def _why_not(self, need: Need, state: TargetState) -> str:
         kind, target = need

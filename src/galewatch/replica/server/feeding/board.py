@@ -1,11 +1,13 @@
 """All that the gate has said of targets and needs, and that still stands. A feeder keeps it for newcomers."""
 
 from collections.abc import Iterable
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import Standing
 from galewatch.gate.api import CaseQuestion, FeedUpdate
+from galewatch.packed_dict import PackedDict
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, target_key
 
@@ -14,7 +16,7 @@ _UNTOUCHED = Standing()
 
 class FeederCache:
     def __init__(self) -> None:
-        self._standings: dict[str, Standing] = {}
+        self._standings = PackedDict(Standing, attrgetter("unfinished"))
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
         self._questions: dict[Need, CaseQuestion] = {}
 

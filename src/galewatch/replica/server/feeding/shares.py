@@ -146,9 +146,9 @@ class _RoutingTable:
         """Adds each standing and question to the updates of those who read its target."""
         cutter, actions = self.cutter, self.cutter.world.policy.actions
         listeners = sum(1 << number for number in updates)
-        for key, standing in said.standings.items():
+        for key in said.standings:  # The board's are packed, and most are for nobody here.
             for number in consumers_in(cutter.settled_reader_bits(*split_key(key)) & listeners):
-                updates[number].standings[key] = standing
+                updates[number].standings[key] = said.standings[key]
                 if key in said.shadow_standings:
                     updates[number].shadow_standings[key] = said.shadow_standings[key]
         for question in said.questions:

@@ -1,0 +1,84 @@
+"""What a team's token cannot do, and what the list of orders leaves out."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from galewatch.gate import records
+from galewatch.log.ledger.tokens import Grant, Revoke, Right, Tokens
+from tests.gate.incidents.racks import RACKS, RackRig
+from tests.gate.orders.test_scopes import ADA, TeamRig
+from tests.known_bugs.staging import given, with_control
+from tests.known_bugs.test_disagreements import bug
+
+
+class ListingRacks(RackRig):
+    def __init__(self):
+        self.listed = []
+        super().__init__()
+
+    def take(self, output):
+        super().take(output)
+        self.listed += map(msgspec.json.decode, output.orders)
+
+
+@with_control("scope", None, (("team=db",),), "3707: a team's hold covers only its own services' instances")
+def test_3707_a_hold_on_a_host_covers_every_instance_there(scope):
+    """The host a0 is db's, and the service s0 is web's."""
+    rig = RackRig()
+    given(not rig.record(records.Hold("host", "a0", True, author="dee", scope=scope)).error)
+    rig.ail("probe", "a0")
+    rig.vote_for_all()
+    assert not rig.taken("replace")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "none",
+        *(
+            pytest.param(change, marks=bug("3708: a release is checked against today's labels"))
+            for change in ("given away", "removed")
+        ),
+    ],
+)
+def test_3708_a_team_can_release_its_own_hold(change):
+    rig, hold = TeamRig(), records.Hold("host", "spare", True, **ADA)
+    rig.patch(hosts=[{"id": "spare", "rack": "r0", "labels": {"team": "pay"}}])
+    given(not rig.error_of(hold))
+    if change == "given away":
+        rig.give_to("web", "spare")
+    elif change == "removed":
+        rig.patch(remove={"hosts": ["spare"]})
+    assert rig.error_of(replace(hold, held=False)) is None
+
+
+@bug("3709: a revocation ends the logins that stand, and the ledger then forgets it")
+def test_3709_a_revoked_person_cannot_sign_in_again_at_once():
+    def log_in(digest):
+        tokens.obey(Grant.of("pia@example.com", digest, [Right("operate")], is_login=True, expires_s=60), 0)
+
+    tokens = Tokens()
+    log_in("first")
+    given(tokens.logins)
+    tokens.obey(Revoke("pia@example.com"), 0)
+    given(not tokens.logins)
+    log_in("second")
+    assert not tokens.logins
+
+
+@with_control("incident", 0, 1, "3710: an order for an incident is listed only under that")
+def test_3710_a_hold_is_listed_under_the_host_that_it_covers(incident):
+    rig = ListingRacks()
+    rig.ail("hw_errors", *RACKS["a"])
+    rig.record(records.Hold("host", "" if incident else "a0", True, incident=incident, author="ada"))
+    given(rig.block_on("drain", "a0").rule == "hold")
+    assert "a0" in [row["target"] for row in rig.listed]
+
+
+@with_control("is_foretold", True, False, "3711: gates go by the gateway's word, and 0.9.0 gives none")
+def test_3711_a_refused_revocation_is_listed_as_refused(is_foretold):
+    rig, order = TeamRig(), Revoke("nobody", author="root", is_refused=is_foretold)
+    given(Tokens().objection_to(order))
+    rig.record(order)
+    assert [row["result"] for row in rig.listed] == ["refused"]
