@@ -32,7 +32,7 @@ These twenty designs explain most of the system.
 |  | [One admission controller](one-admission-controller.md) | What is refused in an overload? |
 |  | [Climbing to a hundred times](climbing-to-a-hundred-times.md) | What gave out at each size, on separate machines? |
 
-The other designs follow by topic, and [some have been replaced](#replaced). [Single bugs](bugs.md) and [test reports](tests/README.md) have their own folders.
+The other designs follow by topic, and [some have been replaced](#replaced). [Test reports](tests/README.md) have their own folder.
 
 ## The designs of 0.10.0
 
@@ -320,7 +320,7 @@ These designs are gone, wholly or in part. Their entries keep the reasons and th
 
 ## Bugs
 
-[Single bugs](bugs.md) have a file each, and [Known issues](../docs/known-issues.md) lists those that are open.
+Each bug has a file here, named `bug-NUMBER-short-name.md`, and [Known issues](../docs/known-issues.md) lists those that are open.
 
 The families of bugs that 0.10.0 ended, each by one rule:
 

@@ -1,5 +1,7 @@
 # Earning trust: selectors, shadows that climb, and the report
 
+**None of this is in the product.** It was built after 0.10.0, and 0.11.0 only fixes bugs, so it is kept as `experiments/earning-trust.patch`, with its tests and its page of the manual.
+
 **The problem.** A model-run trial of 0.9.0 as an SRE ended with "I would run it in shadow on one cluster, and remove nothing yet". Shadow mode gave no way out of itself. A ladder stopped at its first shadow, nothing said whether a shadow's symptom went anyway, and a kind was live everywhere or nowhere.
 
 **The invariant.** A shadow never causes a call, a page or a block of anything live.

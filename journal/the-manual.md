@@ -61,7 +61,7 @@ The manual had grown back to 59,700 words by `wc -w`, and the goal was 38,000 wi
 | Each fact said once, and a rule in place of its list of exceptions. A sum's rows in the table of queries became "a healthy value counts only if the bad series can still be seen" | 10 to 20% of the reference pages. I had guessed 25%, but whole sentences are longer than the fragments that they replaced |
 | Inner designs, thresholds and cases that a user cannot act on moved to the ends of their entries here, mostly word for word | About 8,000 words. That shortens what a user reads, and not the repository |
 | Options left to `--help`, and routes' parameters to the OpenAPI file | About 1,500 words. Both were read first: the policy's JSON Schema has no default labels, and OpenAPI does not explain a decision's fields, so those stayed |
-| The changelog lists a step once, under the newest release that needs it, and leaves fixed bugs to [their index](bugs.md) | 18,300 words to 5,000. Five releases had each asked for `rbac.yaml` again |
+| The changelog lists a step once, under the newest release that needs it, and leaves fixed bugs to their own files | 18,300 words to 5,000. Five releases had each asked for `rbac.yaml` again |
 
 What is left is nearly all fields, limits, pages' keys and steps. Reaching 38,000 would mean moving those out too, which would leave a user without them.
 

@@ -47,9 +47,9 @@ def test_the_architecture_names_only_source_files_that_exist():
     assert [path for path in paths if not any((at / path).exists() for at in folders)] == []
 
 
-def test_the_readme_lists_every_page_and_the_journal_every_entry():
+def test_the_readme_lists_every_page_and_the_journal_every_design():
     folders = {ROOT / "README.md": ROOT / "docs"} | {index: index.parent for index in JOURNAL_INDEXES}
     for index, folder in folders.items():
         text = index.read_text()
-        pages = {page.name for page in folder.glob("*.md")} - {"README.md"}
+        pages = {page.name for page in folder.glob("*.md") if not page.match("bug-*")} - {"README.md"}
         assert {name for name in pages if f"{name})" not in text} == set()

@@ -14,7 +14,6 @@ rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get, list, update]}
   - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
-  - {apiGroups: [""], resources: [events], verbs: [create]}  # Optional: a drain then leaves an Event.
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, daemonsets, controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [replicasets, daemonsets], verbs: [update]}

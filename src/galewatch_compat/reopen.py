@@ -31,7 +31,6 @@ from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.gate import Gate
 from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.history.rows import History, HistoryRow
-from galewatch.gate.report import EPISODES_PATH, episode_lines
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.controls import Controls
@@ -161,7 +160,6 @@ class Reopening:
             self.history.decisions.recent.append(HistoryRow(decision["number"], decision["time"], line))
         self.history.record_outcomes(rows.judged)
         self.history.record_orders(rows.put.get(ROWS_PATH, {}).values())
-        self.history.record_episodes(episode_lines(rows.put.get(EPISODES_PATH, {})))
         for act in sorted(rows.ended, key=itemgetter("number")):
             self.history.actions.recent.append(
                 HistoryRow(act["number"], act["finished"], msgspec.json.encode(act))

@@ -315,15 +315,6 @@ def hold_for_a_while(cluster, random):
         cluster._after(random.uniform(1, 40), partial(cluster.lift, release))
 
 
-def set_a_mode(cluster, random):
-    """Mostly by a selector, and seldom for an undo, so that undos take their actions' modes."""
-    kinds = cluster.policy.actions
-    (kind,) = random.choices(list(kinds), [1 if each.undoes else 6 for each in kinds.values()])
-    select = random.choice([None, *(tuple(sorted(each)) for each in runbooks.SELECTS)])
-    mode = random.choice(["live", "live", "shadow", "shadow", "approve"])
-    cluster.order(records.SetMode(kind, mode, random.choice([5, 60]), select))
-
-
 def restrain_together(cluster, random):
     """One of three people stops or holds. Their resume names what they saw, and may come much later."""
     author, seen = random.choice(["ada", "bob", "cy"]), cluster.position
@@ -476,7 +467,6 @@ def rehearse(
     waits=False,
     retries=False,
     incidents=False,
-    modes=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -492,7 +482,6 @@ def rehearse(
     With `second_groups`, kinds for services have them too. With `teams`, people give scoped orders.
     With `sites`, a second site has the same names, and no service lists its instances.
     With `retries`, people retry steps. With `incidents`, large racks fail, and orders name their incidents.
-    With `modes`, people set modes by selector.
     The other options each add what `runbooks.py` has under that name.
     """
     random, instances = Random(seed), instances and not sites
@@ -527,7 +516,7 @@ def rehearse(
         policy = add(random, policy) if is_wanted else policy
     declared = (lambda policy: policy) if caps else runbooks.without_caps
     policy = declared(policy)
-    if selects or windows or brakes or holds or racks or pools or teams or modes:
+    if selects or windows or brakes or holds or racks or pools or teams:
         inventory = runbooks.with_roles(random, inventory)
     inventory = runbooks.with_a_twin_site(inventory) if sites else inventory
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
@@ -585,13 +574,9 @@ def rehearse(
             incident_orders.retry_a_step(cluster, random, teams)
         if incidents and random.random() < 0.2:
             incident_orders.order_for_an_incident(cluster, random, teams)
-        if modes and random.random() < 0.06:
-            set_a_mode(cluster, random)
         if holds and random.random() < 0.05:
             hold_for_a_while(cluster, random)
-        if (selects and random.random() < 0.02) or (
-            (holds or pools or teams or modes) and random.random() < 0.1
-        ):
+        if (selects and random.random() < 0.02) or ((holds or pools or teams) and random.random() < 0.1):
             cluster.change(runbooks.relabelling(random, cluster.fleet.inventory()))
         if absence and absence[0] < cluster.time:
             cluster.change(api.Patch(hosts=[absence[1]]))

@@ -32,21 +32,6 @@ def check_filters(cluster, decisions):
     assert [bool(one["action_state"]) for one in listed] == [bool(one["action"]) for one in decisions]
     drained = sum((one["kind"], one["action_state"]) == ("drain_host", "done") for one in listed)
     assert cluster.json("GET", "/v1/outcomes")["kinds"]["drain_host"]["done"] >= drained > 0
-    check_report(cluster, listed)
-
-
-def check_report(cluster, listed):
-    """The report knows what the earlier release ran. More may be decided meanwhile, so it lies in a range."""
-
-    def counts_in(decisions):
-        own = [one for one in decisions if one["by"] == "agent"]
-        ran = sum(one["action_state"] in ("done", "failed") for one in own)
-        return ran, sum(one["action_outcome"] == "helped" for one in own)
-
-    reported = cluster.json("GET", "/v1/report")["kinds"].values()
-    least, most = counts_in(listed), counts_in(cluster.lines("/v1/decisions?limit=100000&actions=1"))
-    for name, low, high in zip(("ran", "helped"), least, most, strict=True):
-        assert low <= (count := sum(counts[name] for counts in reported)) <= high, (name, low, count, high)
 
 
 def check_the_past(cluster, told):

@@ -48,10 +48,6 @@ def test_a_person_approves_and_stops(console, cluster, target):
         console.click("#waiting button", "Approve")
         console.confirm()
         assert cluster.ended(cluster.decided("drain_host", "h160")) == "done"
-        console.click("#decisions a", "h160")
-        console.click("#summary a", "Approved by admin")
-        console.shows("#orders", "admin: approve h160")
-        console.click("nav a", "Now")
     finally:
         ok(cluster, "mode", "drain_host", "live")
     console.shows("#waiting", "Nothing")

@@ -40,13 +40,6 @@ def test_metrics_follow_what_happens(cluster):
     assert after["galewatch_http_request_seconds_count", "404", "other"] >= 1
 
 
-def test_the_metrics_and_the_status_give_the_release(cluster):
-    release = ok(None, "--version").strip()
-    assert scrape(cluster)["galewatch_build_info", release] == 1
-    assert cluster.json("GET", "/v1/status")["release"] == release
-    assert f"Release {release}." in ok(cluster, "status")
-
-
 def test_a_machine_without_a_quorum_still_reports(cluster):
     with cluster.paused("log", "n3", "n4", "n5"):
         eventually(lambda: scrape(cluster)["galewatch_ready",] == 0, "n2 to say that it is not ready")

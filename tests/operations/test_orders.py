@@ -128,8 +128,6 @@ def test_an_action_waits_for_approval(cluster, target, needs_approval):
     assert target.kinds("h20") == []
     ok(cluster, "approve", wanted["action"]["id"])
     assert cluster.ended(wanted) == "done"
-    assert cluster.json("GET", f"/v1/actions/{wanted['action']['id']}")["approved_by"] == "admin"
-    assert "approved by admin" in ok(cluster, "why", "h20")
     assert (target.kinds("h20"), target.kinds("h25")) == (["drain_host"], [])
     assert "is not under way" in galewatch(cluster, "approve", unwanted["action"]["id"]).err
 

@@ -64,15 +64,14 @@ def test_a_failed_step_admits_the_next_at_once():
     assert taken(rig) == ["restart", "reboot"]
 
 
-def test_a_shadow_admits_only_a_shadow_and_is_taken_for_real_later():
+def test_a_shadow_admits_nothing_and_is_taken_for_real_later():
     rig = rig_with(RESTART, REBOOT)
     rig.record(records.SetMode("restart", "shadow"))
     taken(rig)
     go_on(rig, 20)
-    assert (taken(rig), rig.judged, no_better(rig)) == (["restart", "reboot"], [], [])
-    assert {act.state for act in rig.acts.values()} == {"shadow"}
+    assert (taken(rig), rig.judged, no_better(rig)) == (["restart"], [], [])
     rig.record(records.SetMode("restart", "live"))
-    assert taken(rig) == ["restart", "reboot", "restart"] and rig.last_act().state == "done"
+    assert taken(rig) == ["restart", "restart"]
 
 
 def test_a_held_step_admits_nothing():

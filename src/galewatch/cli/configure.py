@@ -116,7 +116,7 @@ def apply_policy(
     for kind, set_to in controls["modes"].items():
         if controls["actuator"] and (lacks := set_to.get("lacks")):
             say(f"{kind} is in shadow mode, since {lacks} is unset. Give it with `galewatch settings set`.")
-        elif controls["actuator"] and set_to["mode"] == "shadow" and "selectors" not in set_to:
+        elif controls["actuator"] and set_to["mode"] == "shadow":
             say(f"{kind} is in shadow mode, and is not executed until `galewatch mode {kind} live`.")
 
 

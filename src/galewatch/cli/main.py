@@ -41,7 +41,6 @@ COMMANDS = {
         "decisions": ("decisions:decisions", "List or search decisions."),
         "orders": ("given_orders:orders", "List who ordered what."),
         "outcomes": ("decisions:outcomes", "Count how often each kind of action ran and helped."),
-        "report": ("report:report", "Compare the agent's real actions with its shadows."),
     },
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),

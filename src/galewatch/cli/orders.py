@@ -247,19 +247,13 @@ def mode(
     kind: Kind,
     mode: Annotated[Mode, Argument(help="Execute at once, only after approval, or never.")],
     expires: Annotated[float, duration_option("How long an action waits for approval.")] = 900,
-    select: SelectOption = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Set how one kind of action is carried out, everywhere or where a selector matches.
-
-    A target has the mode of the newest order that covers it.
-    """
+    """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
-    if select:  # A gateway of 0.9.0 knows no `select`.
-        order["select"] = canonical(as_typed(select, "--select"))
     answer = ask(cluster, token, "POST", "/v1/mode", order)
     if json:
         say_json(answer)
@@ -267,10 +261,7 @@ def mode(
     in_force, lacks = answer["mode"], answer.get("lacks")
     say(
         f"{kind} is in {in_force} mode",
-        f" for {', '.join(answer['select'])}" if select else "",
         "." if in_force == mode else f", and in {mode} mode once there is an {lacks}.",
-        f" That covers {answer['covers']:,} now." if answer.get("covers") else "",
-        f" But {answer['note']}." if "note" in answer else "",
     )
 
 

@@ -68,12 +68,6 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
         Console(width=None if Console().is_terminal else _PIPED_WIDTH).print(table)
 
 
-def modes_in_words(kind_mode: dict[str, Any]) -> str:
-    """Words one kind's entry in the controls' `modes`, with the newest selector first."""
-    selectors = [f"{one['mode']} for {', '.join(one['select'])}" for one in kind_mode.get("selectors", ())]
-    return str(kind_mode["mode"]) + (f" ({'; '.join(selectors)})" if selectors else "")
-
-
 def held_subject(hold: dict[str, Any]) -> str:
     if hold.get("incident"):
         return f"members of incident {hold['incident']}"
@@ -89,9 +83,7 @@ def fate(action: Mapping[str, Any]) -> Text:
         return plain(f"awaits approval until {clock(action['approve_by'])}", "yellow")
     words, style = _FATES[action["state"]]
     ending = action["state"] == "claimed" and action.get("abort") and f"to be aborted: {action['abort']}"
-    note, approver = action.get("note", ""), action.get("approved_by")
-    approval = f"approved by {approver}" if approver and not note.startswith("approved by") else ""
-    notes = "; ".join(filter(None, (ending, approval, note)))
+    notes = "; ".join(filter(None, (ending, action.get("note"))))
     said = plain(f"{words} ({notes})" if notes else words, style)
     return said + plain(*_JUDGEMENTS[action["outcome"]]) if action.get("outcome") else said
 

@@ -13,7 +13,7 @@ from galewatch.actuators import credentials
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, folder_of
 from galewatch.cli.durations import seconds_in
 from galewatch.cli.orders import Reason, ask
-from galewatch.cli.output import modes_in_words, say, say_json, say_table
+from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
 from galewatch.gate.records import SETTING_NAME, SETTINGS, role_of
@@ -85,7 +85,7 @@ def set_(
     say(f"The {name} is now {answer['value']}")
     if role_of(name) == "actuator":
         modes = ask(cluster, token, "GET", "/v1/controls")["modes"]
-        say_table("Modes", ["kind", "mode"], ([kind, modes_in_words(mode)] for kind, mode in modes.items()))
+        say_table("Modes", ["kind", "mode"], ([kind, mode["mode"]] for kind, mode in modes.items()))
 
 
 def _keep_credentials(folder: Path, name: str, value: str, logged: str) -> None:

@@ -9,7 +9,7 @@ from rich.filesize import decimal
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.incidents import say_incidents
-from galewatch.cli.output import fate, held_subject, modes_in_words, plain, say, say_json, say_table
+from galewatch.cli.output import fate, held_subject, plain, say, say_json, say_table
 from galewatch.client.checks import Check
 from galewatch.client.client import Client, Json, Rejected
 from galewatch.errors import Unavailable
@@ -127,14 +127,6 @@ def _say_ready(machines: list[Json], can_decide: bool) -> None:
     )
 
 
-def _say_releases(machines: list[Json]) -> None:
-    by_release: dict[str, list[str]] = {}
-    for machine in machines:
-        by_release.setdefault(machine.get("release", "0.9.0 or earlier"), []).append(machine["node"])
-    for release, names in sorted(by_release.items()):
-        say(f"Release {release}", f" on {', '.join(names)}." if len(by_release) > 1 else ".")
-
-
 def _say_machines(machines: list[Json], can_decide: bool) -> None:
     def row(machine: Json) -> list[object]:
         if "error" in machine:
@@ -155,7 +147,6 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
         ["name", "state", "leader", "head", "decisions", "reasoner calls", "room"],
         map(row, machines),
     )
-    _say_releases([machine for machine in machines if "error" not in machine])
     for machine in machines:
         for part in (machine.get("gate") or {}).get("parts", ()):
             if not part["is_running"]:
@@ -196,7 +187,7 @@ def _say_overview(overview: Json) -> None:
     for stop in controls.get("stops") or filter(None, [controls["stop"]]):
         say(f"Stopped by {stop['author']}: {stop.get('reason', 'no reason given')}", style="bold red")
     if controls["actuator"]:
-        say("Modes: ", ", ".join(f"{kind} {modes_in_words(its)}" for kind, its in controls["modes"].items()))
+        say("Modes: ", ", ".join(f"{kind} {set_to['mode']}" for kind, set_to in controls["modes"].items()))
     else:
         say("Shadow mode: there is no actuator, so nothing is executed.")
     say(

@@ -109,8 +109,7 @@ def _explain_target(found: Json) -> Tree:
             branch.add(_text(f"{labels}: {one['state']}{value}", "red" if one["state"] == "firing" else ""))
     for kind, one in found["actions"].items():
         rule = f" ({one['rule']})" if one["rule"] else ""
-        mode = "" if one.get("mode", "live") == "live" else f" (in {one['mode']} mode)"
-        actions.add(_text(f"{kind}: {one['state']}{rule}: {one['reason']}{mode}"))
+        actions.add(_text(f"{kind}: {one['state']}{rule}: {one['reason']}"))
     history = tree.add(_text("History" if found["history"] else "No action so far", "bold"))
     for act in found["history"]:
         what = f"{act['kind']} {pairs(act['params'])}".strip()

@@ -20,7 +20,7 @@ MARKS: dict[str, str | type] = {
     f"GET /v1/head|PATCH /v1/inventory|POST /v1/retractions|GET /v1/retractions/{_ID}": "position",
     f"GET /v1/decisions/{_ID}/why": "decision",
     "GET /v1/why": "conditions",
-    "GET /v1/(outcomes|report)": "kinds",
+    "GET /v1/outcomes": "kinds",
     "GET /v1/samples": "series",
     f"GET /v1/(search|lists/{_ID})": "rows",
     "GET /v1/page": "delivered",

@@ -207,12 +207,6 @@ class Client:
             for order in page:
                 yield order
 
-    async def report(self, since: str | float | None = None) -> Json:
-        """Counts what the agent did and would have done. `since` is a Unix time, or a duration like `7d`."""
-        query = {} if since is None else {"since": since}
-        found: Json = await self.call("GET", "/v1/report", query=query, expect_s=SEARCH_S)
-        return found
-
     async def follow(self, after: int | Json = 0, filters: Query | None = None) -> AsyncIterator[Json]:
         """Every later match, once and in order. It waits out any outage, and logs that it does.
 

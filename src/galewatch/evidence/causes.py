@@ -57,8 +57,6 @@ class Excuse(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Under all the excuses of this deploy that have ended, this one included."""
     well_since: float = math.inf
     """The log time since which the service has had no errors."""
-    follows_a_shadow: bool = False
-    """Its action is a step after a shadow, and so is one too, whatever its kind's mode."""
 
     @property
     def stands(self) -> bool:

@@ -15,7 +15,7 @@ from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
-from galewatch.gate.records import Hold, Mode
+from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incident_views import IncidentTotals, IncidentView
@@ -346,8 +346,6 @@ class Prospect(msgspec.Struct, frozen=True):
     """If not 0: a decision at this position or later may say more."""
     rule: str | None = None
     """The one that blocks it now. A need that goes from one blocker to another gets no new decision."""
-    mode: Mode = "live"
-    """In which the agent would take it on this target."""
 
 
 class Explanation(msgspec.Struct, frozen=True):

@@ -107,7 +107,6 @@ _PARTITION_OF_KEY: dict[str, Callable[[Any], int]] = {
     "targets": lambda key: decider_partition(split_key(key)[1]),
     "cases": lambda need: decider_partition(need.target),
     "bad_deploys": lambda need: decider_partition(need.target),
-    "episodes": lambda need: decider_partition(need.target),
     "ranks": decider_partition,
     "rank_floors": int,
 }

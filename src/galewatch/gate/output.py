@@ -92,8 +92,6 @@ class Output:
     """As in `lasting.Rows`."""
     orders: list[bytes] = field(default_factory=list)
     """The JSON of each `GivenOrder`."""
-    episodes: list[bytes] = field(default_factory=list)
-    """The JSON of each `EpisodeRow`."""
     standings: dict[str, Standing] = field(default_factory=dict)
     shadow_standings: dict[str, dict[str, Standing]] = field(default_factory=dict)
     questions: dict[Need, CaseQuestion] = field(default_factory=dict)

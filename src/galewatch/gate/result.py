@@ -47,8 +47,6 @@ class Excused(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The kind of rollback that it holds back."""
     version: str = ""
     """The version that was deployed, if that is known."""
-    follows_a_shadow: bool = False
-    """As in `Excuse`."""
 
 
 class OutageNews(msgspec.Struct, frozen=True, omit_defaults=True):

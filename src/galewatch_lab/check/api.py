@@ -241,7 +241,6 @@ class SetMode(_Switch, frozen=True, tag="mode"):
     kind: str
     mode: Mode
     expires_s: float = 900.0
-    select: tuple[str, ...] | None = None
 
 
 class Approve(_Order, frozen=True, tag="approve"):

@@ -398,10 +398,6 @@ class Policy(_Declared, frozen=True):
         kind = self.kind_of(remedy) if remedy.item else None
         return kind.own_instance[0] if isinstance(kind, Narrowed) and kind.own_instance else None
 
-    def steps_before(self, name: str) -> list[str]:
-        steps = self.ladder_of(name) if name in self.actions else []
-        return steps[: steps.index(name)] if steps else []
-
     def ladder_of(self, kind: str) -> list[str]:
         """Its steps in order, or none if this kind is no step."""
         following = {each.after: name for name, each in self.actions.items() if each.after}

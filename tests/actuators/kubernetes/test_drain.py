@@ -1,6 +1,5 @@
 """Drains: which pods go, what halts them, and what an undrain lifts."""
 
-import asyncio
 import json
 from datetime import timedelta
 
@@ -26,30 +25,6 @@ from tests.actuators.kubernetes.scene import (
 )
 from tests.kubernetes import is_tainted
 from tests.programs import eventually
-
-
-def test_a_drain_leaves_one_event_on_its_node(plane, name):
-    drain = drained(plane, name)
-    assert execute(plane, drain) == Outcome.DONE
-    (line,) = [
-        line for line in plane.kubectl("describe", "node", name).splitlines() if "GalewatchDrain" in line
-    ]
-    assert drain.id in line
-
-
-@pytest.mark.parametrize("trouble", [api.ApiError(403, b""), api.Unreachable("no answer"), None])
-def test_a_drain_goes_on_if_its_event_is_refused_or_hangs(plane, name, monkeypatch, trouble):
-    create, tried = Api.create, []
-
-    async def but_no_events(self, collection, body):
-        if collection == draining.EVENTS:
-            tried.append(body)
-            raise trouble or await asyncio.Future()
-        return await create(self, collection, body)
-
-    monkeypatch.setattr(Api, "create", but_no_events)
-    drained(plane, name)
-    assert len(tried) == 1
 
 
 def test_a_drain_taints_evicts_what_can_move_and_waits_for_it_to_go(plane, name):

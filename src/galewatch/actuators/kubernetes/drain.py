@@ -4,13 +4,11 @@
 machines use the same one. A pod that tolerates the taint and comes back has a new UID, and is left alone.
 """
 
-import asyncio
-import contextlib
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 from galewatch.actuators.base import BLOCKED, ActionInForce, ActuatorReply, Outcome
 from galewatch.actuators.kubernetes import taint
-from galewatch.actuators.kubernetes.api import ApiError, Object, Unreachable
+from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
     ChangeDeclined,
@@ -18,7 +16,6 @@ from galewatch.actuators.kubernetes.change import (
     annotations,
     checked,
     controller,
-    hashed,
     is_overdue,
     is_terminating,
     some_of,
@@ -32,9 +29,6 @@ MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
 # A dead kubelet never confirms a deletion, so a drain stops waiting this long after a pod's grace period.
 DELETION_PATIENCE = timedelta(seconds=60)
 REOPENED = "someone reopened the node"
-EVENTS = "api/v1/namespaces/default/events"
-"""A node has no namespace, so its Events are kept in this one."""
-EVENT_PATIENCE_S = 1.0
 
 
 class _NodeChange(ObjectChange):
@@ -45,39 +39,13 @@ class _NodeChange(ObjectChange):
 class Drain(_NodeChange):
     # An autoscaler deletes a node as soon as it is empty. That must neither page nor refund the budget.
     once_deleted = ActuatorReply(Outcome.DONE, "the node was deleted")
-    _tainted: Object | None = None
-    """The metadata of the node, if this call has tainted it."""
 
     async def edit(self, target: Object) -> ActuatorReply:
         if objection := self._objection(await self._pods()):
             raise ChangeDeclined(objection)
         _clear_progress(target)
         taint.close(target, self.attempt.id)
-        self._tainted = target["metadata"]
         return ActuatorReply(Outcome.RUNNING)
-
-    async def tidy(self) -> None:
-        """Leaves an Event for whoever describes the node. Nothing depends on it, so it is tried only once."""
-        if self._tainted:
-            with contextlib.suppress(ApiError, Unreachable, TimeoutError):
-                async with asyncio.timeout(EVENT_PATIENCE_S):
-                    await self.api.create(EVENTS, self._event(self._tainted))
-
-    def _event(self, node: Object) -> Object:
-        now, attempt = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ"), self.attempt
-        return {
-            "apiVersion": "v1",
-            "kind": "Event",
-            "metadata": {"name": f"galewatch-drain.{attempt.fence}.{hashed(attempt.id)}"},
-            "involvedObject": {"apiVersion": "v1", "kind": "Node", "name": node["name"], "uid": node["uid"]},
-            "type": "Normal",
-            "reason": "GalewatchDrain",
-            "message": f"Galewatch is draining this node: {attempt.kind} {attempt.id}",
-            "source": {"component": "galewatch"},
-            "firstTimestamp": now,
-            "lastTimestamp": now,
-            "count": 1,
-        }
 
     async def advance(self, target: Object) -> ActuatorReply:
         if overruled := _overruled(target):

@@ -23,7 +23,6 @@ from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.kinds import kinds_lacking
 from galewatch.gate.state import sites
 from galewatch.gate.state.answers import refusal
-from galewatch.gate.state.controls import IS_NEW
 from galewatch.gate.state.memory import Memory, OrderAnswer, remember
 from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest
@@ -156,13 +155,12 @@ class FleetOrders:
             self.holds.lift_kinds(dropped)
             for kind in sorted(dropped):
                 self._controls.modes.pop(kind, None)
-                self._controls.mode_selectors.pop(kind, None)
             for kind in sorted(kinds_lacking(policy, self._summary.policy)):
                 self._start_in_shadow(kind, AGENT)
         refill(self._controls.named_actuators, policy.named_actuators())
 
     def _start_in_shadow(self, kind: str, author: str) -> None:
-        shadow = records.SetMode(kind, "shadow", author=author, reason=IS_NEW, prefix=self._clock.position)
+        shadow = records.SetMode(kind, "shadow", author=author, reason="it is new")
         self._controls.set_mode(shadow, self._clock.position)
 
     # Recoveries

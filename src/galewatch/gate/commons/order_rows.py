@@ -52,11 +52,7 @@ def _describe(order: records.Order, is_refused: bool) -> tuple[str, str | None, 
             details = [order.kind, subject, order.placed_by and f"of {order.placed_by}"]
             return "hold" if order.held else "release", target, " ".join(filter(None, details))
         case records.SetMode():
-            return (
-                "mode",
-                order.kind,
-                order.mode + (f" for {', '.join(order.select)}" if order.select else ""),
-            )
+            return "mode", order.kind, order.mode
         case records.Request():
             return "act", order.target, order.kind
         case records.Retry():

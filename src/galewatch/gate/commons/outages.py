@@ -192,21 +192,16 @@ class Outages:
 
     def _needs_page(self, culprit: Culprit) -> bool:
         """Returns whether an open outage should page, remedies aside. One of shadows loses its page here."""
-        outage = self._rows[name := _name(culprit)]
+        outage, excused = self._rows[name := _name(culprit)], self._state.excused
         if not (services := self._services.get(culprit)):
             return False
-        if all(map(self._excuses_a_shadow, services)):
+        if all(self._controls.mode(excused[service].kind, service) == "shadow" for service in services):
             self._rows[name] = replace(outage, page_key=None, is_shadow=True)
             self._pages.give(_source(culprit), [])
             return False
         if outage.is_shadow:
             self._rows[name] = replace(outage, is_shadow=False)
         return not (outage.page_key or self._is_named_already(culprit))
-
-    def _excuses_a_shadow(self, service: str) -> bool:
-        excused, controls = self._state.excused[service], self._controls
-        selected = controls.selected_mode(excused.kind, self._fleet.labels_of("service", service))
-        return excused.follows_a_shadow or controls.mode(excused.kind, service, selected) == "shadow"
 
     def _page(self, culprit: Culprit) -> None:
         name, first = _name(culprit), self._page_to_share(culprit)

@@ -134,8 +134,10 @@ class Attempts(Component):
             return  # What was seen may be that action's work.
         for kind, effect in state.active_effects():
             if (kind, effect.action) == (news.kind, news.action) and not effect.is_bypassed:
-                self._vetoes.cast(need, AGENT, note := news.note[:NOTE_CHARACTERS_MAX], item=effect.item)
-                self._endings.undone_by_another(key, kind, effect.item, note)
+                self._endings.undone_by_another(
+                    key, kind, effect.item, note := news.note[:NOTE_CHARACTERS_MAX]
+                )
+                self._vetoes.cast(need, AGENT, note, item=effect.item)
 
     def _learn(self, act: ActionRecord, outcome: Learnt) -> None:
         # While another executor may be having the attempt voided, what that one learns decides.

@@ -18,7 +18,6 @@ from galewatch.gate.decider.ballots import Ballots
 from galewatch.gate.decider.cases import Case, Cases
 from galewatch.gate.decider.context import Context
 from galewatch.gate.decider.endings import Endings
-from galewatch.gate.decider.episodes import Episode, Episodes
 from galewatch.gate.decider.excuses import Excuses
 from galewatch.gate.decider.failures import FailureReports
 from galewatch.gate.decider.fences import Fences, Rank
@@ -26,7 +25,6 @@ from galewatch.gate.decider.holds import Holds
 from galewatch.gate.decider.incident_orders import IncidentOrders
 from galewatch.gate.decider.lifecycle import Lifecycle
 from galewatch.gate.decider.memory import DeciderMemory
-from galewatch.gate.decider.mode_changes import ModeChanges
 from galewatch.gate.decider.need_pages import NeedPages
 from galewatch.gate.decider.orders import Orders
 from galewatch.gate.decider.page_requests import NoticeRequests, PageRequests
@@ -64,7 +62,6 @@ class DeciderState(msgspec.Struct):
     bad_deploys: dict[Need, BadDeploy] = {}
     ranks: dict[str, Rank] = {}
     rank_floors: dict[int, int] = {}
-    episodes: dict[Need, Episode] = {}
 
 
 class Decider:
@@ -103,8 +100,7 @@ class Decider:
         self.slots = Slots(context, rules, self._asks, lifecycle, decisions, need_pages, self.excuses)
         self.orders = Orders(context, lifecycle, endings)
         self.incident_orders = IncidentOrders(context, self.orders, self.reviews.retries)
-        self.failures, self.episodes = FailureReports(context), Episodes(context, state.episodes)
-        self.mode_changes = ModeChanges(context, self.failures)
+        self.failures = FailureReports(context)
         self.requests = OperatorRequests(context, rules, self._asks, lifecycle, self.sequence)
 
         self._later_needs: set[Need] = set()
@@ -132,7 +128,6 @@ class Decider:
     def _hear_statuses(self, statuses: dict[Need, NeedStatus]) -> None:
         actions, targets = self.summary.policy.actions, self.state.targets
         self.failures.due.update(statuses)
-        self.episodes.due.update(statuses)
         for need, told in statuses.items():
             status = self.redeploys.after(need, told, self.cases[need].status) if told.symptoms else told
             self.cases.hear(need, status)
@@ -195,8 +190,6 @@ class Decider:
             cases.due.update(cases.timers.due(self._clock.time))
         self.reviews.run()
         while due := cases.take_due():
-            if len({need.target for need in due}) < len(due):
-                due.sort(key=self.targets.is_shadow)  # A target has one ask at a time, so shadows wait.
             for need in due:
                 if need.target in asking:
                     self._later_needs.add(need)
@@ -257,7 +250,6 @@ class Decider:
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)
-        self.mode_changes.follow_labels()
         self.proposer.follow()
 
     def _follow_target(self, target: TargetSummary, now: Moment) -> None:
@@ -266,7 +258,6 @@ class Decider:
         self.cases.stir(kinds, target.name)
         for kind in kinds if target.slot is None else ():
             self.state.bad_deploys.pop(Need(kind, target.name), None)
-            self.state.episodes.pop(Need(kind, target.name), None)
         if key not in self.targets.states:
             return
         self.reviews.due.add(key)
@@ -308,7 +299,6 @@ class Decider:
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
         self.failures.review_all()
-        self.episodes.due.update(self.state.episodes)
         for need in [need for need in self.state.bad_deploys if not self.summary.knows(need)]:
             del self.state.bad_deploys[need]
 

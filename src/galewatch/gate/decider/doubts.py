@@ -53,8 +53,6 @@ def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Ite
     if action.target != of:
         return
     yield action.select
-    for step in kind, *policy.steps_before(kind):
-        yield from (order.select for order in controls.mode_orders(step) if order.select)
     for rule in policy.rules.values():
         if isinstance(rule, Window) and kind in rule.actions:
             yield rule.select

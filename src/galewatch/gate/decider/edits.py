@@ -19,7 +19,6 @@ from galewatch.gate.decider.target_state import (
     PastAction,
     Spent,
     TargetState,
-    heeded,
     step_after,
 )
 from galewatch.gate.lockstep import Objection
@@ -173,7 +172,6 @@ def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: b
     def place(
         action: OutcomeCheck | PastAction, is_agents: bool, earlier: list[OutcomeCheck]
     ) -> LadderStep | None:
-        earlier = heeded(earlier, action.shadow)
         taken = [(check.kind, check.item) for check in earlier if check.step]
         if may_be_merged and action.kind in steps and (action.kind, action.item) not in taken:
             before = policy.actions[action.kind].after

@@ -142,11 +142,10 @@ class Effects(Component):
         if item and self._another_item_ails(Need(own, target), item):
             return _paging(need, f"the symptom of {own} on {target} lasts on another series")
         kinds = {effect.kind(name) for name, effect in others.items()}
-        return self._other_symptom(need, kinds, is_shadow) or self._still_in_force(need, item, others)
+        return self._other_symptom(need, kinds, is_shadow) or self._still_in_force(need, others)
 
-    def _still_in_force(self, need: Need, item: Item, others: dict[str, ActiveEffect]) -> Block | None:
+    def _still_in_force(self, need: Need, others: dict[str, ActiveEffect]) -> Block | None:
         """Another action stands until its own undo is called for or, if it has none, its symptom has gone."""
-        mode = self._targets.mode(need, item)
         for name, effect in others.items():
             kind, target = effect.kind(name), need.target
             stands = f"{kind} is in force on {target}"
@@ -157,9 +156,9 @@ class Effects(Component):
                 return _paging(need, f"{stands}, and the premises of its {undo} do not hold")
             elif status.look_alike:
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {status.look_alike}")
-            elif (mode, self._targets.mode(Need(undo, target), effect.item)) == ("live", "approve"):
+            elif (self._controls.mode(*need), self._controls.mode(undo, target)) == ("live", "approve"):
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} needs approval")
-            elif self._targets.mode(Need(undo, target), effect.item) == "shadow" != mode:
+            elif self._controls.mode(undo, target) == "shadow" != self._controls.mode(*need):
                 return _paging(need, f"{stands}, and its {undo} is in shadow mode")
         return None
 
@@ -214,7 +213,7 @@ class Effects(Component):
 
     def _other_symptom(self, need: Need, in_force: set[str], is_shadow: bool) -> Block | None:
         for kind, persistence in self._cases[need].status.other_causes:
-            if is_shadow or kind in in_force or not self._targets.is_shadow(Need(kind, need.target)):
+            if is_shadow or kind in in_force or self._controls.mode(kind, need.target) != "shadow":
                 reason = f"the symptom of {kind} on {need.target} {_PERSISTS[persistence]}"
                 is_idle = self._cases[Need(kind, need.target)].state == Idle()
                 is_unneeded = persistence is Persistence.FIRES and is_idle

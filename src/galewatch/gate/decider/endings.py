@@ -76,7 +76,7 @@ class Endings(Component):
             state,
             unfinished=None,
             past=tuple(past),
-            in_force=self._in_force_after(act, state.in_force, effect, own, rollback),
+            in_force=self._in_force_after(act, state.in_force, effect, ending == "shadow", rollback),
             spent=state.spent and self._spent_after(state.spent, ending),
             has_left=False,
             outcome_checks=state.outcome_checks + checks,
@@ -99,7 +99,7 @@ class Endings(Component):
         act: ActionRecord,
         in_force: dict[str, ActiveEffect],
         effect: Effect,
-        own: PastAction,
+        is_shadow: bool,
         rollback: Rollback | None,
     ) -> dict[str, ActiveEffect]:
         if effect == "none":
@@ -107,7 +107,7 @@ class Endings(Component):
         declared, in_force = self._actions.get(act.kind), dict(in_force)
         undoes = declared.undoes if declared else None
         last = in_force.get(name := (undoes or act.kind) + act.item)
-        is_only_pretence = own.shadow and last is not None and not last.shadow
+        is_only_pretence = is_shadow and last is not None and not last.shadow
         if undoes and last and effect == "some":
             in_force[name] = replace(last, half_undone=act.id)
         elif undoes and last:
@@ -115,29 +115,28 @@ class Endings(Component):
             if is_only_pretence:
                 in_force[name] = replace(last, undo_pretended=True)
         elif not (undoes or is_only_pretence):
-            new = self._effect_of(act, last, own, is_half_done=effect == "some")
+            new = self._effect_of(act, last, is_shadow, is_half_done=effect == "some")
             in_force[name] = replace(new, rollback=rollback) if new.half_done else new
-        if declared and not own.shadow and (effect == "all" or undoes):
+        if declared and not is_shadow and (effect == "all" or undoes):
             return switched(self._summary, in_force, act.kind, act.item)
         return in_force
 
     def _effect_of(
-        self, act: ActionRecord, last: ActiveEffect | None, own: PastAction, is_half_done: bool
+        self, act: ActionRecord, last: ActiveEffect | None, is_shadow: bool, is_half_done: bool
     ) -> ActiveEffect:
         """Returns what an action leaves in force. `last` is the effect that it takes the place of."""
         new = ActiveEffect(
             act.by,
             act.id,
             self._clock.time,
-            own.shadow,
+            is_shadow,
             is_half_done,
             params=act.params,
             actuator=address_of(act.actuator),
             item=act.item,
             cluster=act.cluster,
-            selected=own.selected if act.kind in self._summary.undos else None,
         )
-        if last is None or last.shadow > own.shadow or act.reverts is not None:
+        if last is None or act.reverts is not None:
             return new
         new = replace(new, first_finished=last.first_finished or last.finished)
         if act.by == AGENT and act.kind in self._summary.waiting_undos and not last.shadow:

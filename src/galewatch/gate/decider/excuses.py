@@ -47,15 +47,12 @@ class Excuses(Component):
         key = self._summary.key_of(need)
         earlier = old if (old := self._targets.standing_for(need).excuse) and old.deploy == deploy else None
         # A shadow that took a real kind's excuse over would hide it from that kind.
-        kind, follows = need.kind, self._targets.follows_a_shadow(need)
-        if earlier and self._targets.is_shadow(need):
-            kind, follows = earlier.kind, earlier.follows_a_shadow
+        kind = earlier.kind if earlier and self._targets.is_shadow(need) else need.kind
         since, paused_s = (max(since, earlier.until), earlier.paused_s) if earlier else (since, 0.0)
-        since = min(since, self._clock.time)
-        self._put(key, Excuse(culprit, kind, deploy, since, paused_s=paused_s, follows_a_shadow=follows))
+        self._put(key, Excuse(culprit, kind, deploy, min(since, self._clock.time), paused_s=paused_s))
         self._excused[culprit].add(key)
         notices = self._cases[need].status.notices
-        self.changes[need.target] = Excused(culprit, kind, notices[-1].version if notices else "", follows)
+        self.changes[need.target] = Excused(culprit, kind, notices[-1].version if notices else "")
 
     def follow(self, news: OutageNews) -> None:
         for culprit, healthy_from in news.recovered:
@@ -121,8 +118,7 @@ class Excuses(Component):
 
     def _is_being_remedied(self, culprit: Culprit) -> bool:
         of: Target = "host" if culprit.kind == "host" else "service"
-        deciding = filter(self._cases.open.__contains__, self._summary.needs_on(of, culprit.name))
-        if not all(map(self._targets.is_shadow, deciding)):
+        if any(need in self._cases.open for need in self._summary.needs_on(of, culprit.name)):
             return True
         real = (past for past in self._targets[target_key(of, culprit.name)].past if not past.shadow)
         return any(self._clock.time - past.dated.time < REMEDY_HELPS_IN_S for past in real)

@@ -43,7 +43,7 @@ class FailureReports(Component):
         status = self._cases[need].status
         if status.symptoms is None and (before is None or not self._may_linger(need, status)):
             return None
-        if need.kind not in self._kinds or self._targets.is_shadow(need):
+        if need.kind not in self._kinds or self._controls.mode(*need) == "shadow":
             return None
         if self._actions[need.kind].aimed_at == "host":
             return ()

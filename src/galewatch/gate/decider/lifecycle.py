@@ -17,7 +17,7 @@ from galewatch.gate.decider.endings import OVERDUE, SYMPTOM_GONE, Endings, rever
 from galewatch.gate.decider.fences import Fences
 from galewatch.gate.decider.page_requests import PageRequests
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.target_state import PastAction, TargetState, heeded, step_after
+from galewatch.gate.decider.target_state import PastAction, TargetState, step_after
 from galewatch.gate.decider.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.state.actions import ATTEMPTS_MAX, ActionRecord, State
@@ -57,24 +57,14 @@ class Lifecycle(Component):
         if state.unfinished:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
         is_step = by == AGENT and act.kind in self._summary.steps
-        earlier = heeded(state.outcome_checks, is_shadow) if is_step else ()
-        step = step_after(declared.after, act.kind, act.item, earlier) if is_step else None
-        now, selected = self._clock.now, self._targets.selected_mode(need)
+        step = step_after(declared.after, act.kind, act.item, state.outcome_checks) if is_step else None
+        now = self._clock.now
         own = PastAction(
-            act.kind,
-            act.params,
-            is_shadow,
-            now,
-            item=act.item,
-            step=step,
-            by_person=by != AGENT,
-            selected=selected,
+            act.kind, act.params, is_shadow, now, item=act.item, step=step, by_person=by != AGENT
         )
         past = [*state.past, own]
-        if len(past) > COUNT_MAX:
-            alike = [old for old in past if (old.kind, old.shadow) == (act.kind, is_shadow)]
-            if len(alike) > COUNT_MAX:
-                past.remove(alike[0])  # No rule counts further.
+        if len(past) > COUNT_MAX and len(alike := [old for old in past if old.kind == act.kind]) > COUNT_MAX:
+            past.remove(alike[0])  # No rule counts further.
         if is_shadow:
             self._targets.put(key, replace(state, past=tuple(past)))
             self._endings.end(act, "shadow", "all")
@@ -199,19 +189,15 @@ class Lifecycle(Component):
         return declared.timeout_s if declared else 0
 
     def with_approval(self, act: ActionRecord) -> ActionRecord:
-        """Returns a pending action as its kind's present mode has it: awaiting approval, or not."""
-        if (
-            act.by != AGENT
-            or act.approved
-            or (waits_s := self._targets.approval_s(act.need, act.item)) is None
-        ):
+        """A pending action follows its kind's present mode."""
+        if act.by != AGENT or act.approved or not self._controls.needs_approval(act.kind, act.target):
             return (
                 act
                 if act.approve_by is None
                 else replace(act, approve_by=None, waiting_since=self._clock.time)
             )
         if act.approve_by is None:
-            approve_by = self._clock.time + waits_s
+            approve_by = self._clock.time + self._controls.modes[act.kind].expires_s
             return replace(act, approve_by=approve_by, awaits_from=self._clock.position)
         return act
 
@@ -223,7 +209,7 @@ class Lifecycle(Component):
             return f"none of its {ATTEMPTS_MAX} attempts ran"
         status, declared = (self._cases.status(act.kind, act.target), self._actions[act.kind])
         within_s = declared.reverts_deploy_within_s
-        if self._targets.mode(act.need, act.item) == "shadow":
+        if self._controls.mode(act.kind, act.target) == "shadow":
             return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (within_s is None):
             return "the policy now declares it otherwise"
@@ -252,7 +238,7 @@ class Lifecycle(Component):
         """Returns what the agent would do now, had it not committed this action."""
         unheeded = self._targets.unheeded(act.kind)
         standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
-        standing = self._targets.with_turn(standing, act.need, act.item, False) if act.item else standing
+        standing = self._targets.with_turn(standing, act.need, act.item) if act.item else standing
         return self._plans.plan(act.need, standing, self._cases.status(act.kind, act.target).notices)
 
     def _why_abort(self, act: ActionRecord) -> str | None:
@@ -301,7 +287,7 @@ class Lifecycle(Component):
             return act
         setting = self._controls.actuator_for(act.kind, act.target) or ""
         if place_of(act.actuator) == place_of(setting):
-            if self._targets.mode(act.need, act.item) == "shadow":
+            if self._controls.mode(act.kind, act.target) == "shadow":
                 note = "it is from before the restore, and its kind is now in shadow mode"
                 return replace(act, state="unknown", note=note)
             # The former credentials may be lost or revoked, and their query may name the original's fleet.

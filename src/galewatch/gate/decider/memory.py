@@ -10,7 +10,6 @@ from galewatch.gate.state.incidents import Failures, HeldMembers
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import Totals
 from galewatch.gate.state_diff import TrackedDict
-from galewatch.policy.world import Need
 
 _NO_CHANGES = HoldChanges([], [])
 
@@ -27,9 +26,6 @@ class DeciderMemory:
         self.failures: Failures = {}
         """Those of its own needs, as the commons has last been told them."""
         self.held_members: HeldMembers = {}
-        self.blocked: list[Need] = []
-        self.vetoed: list[tuple[Need, int]] = []
-        """These two are what `Episodes` has yet to hear of. A veto has the number of its action."""
 
     def open(self, opening: Opening) -> None:
         self.follow(opening.shared)

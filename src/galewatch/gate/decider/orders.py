@@ -4,14 +4,17 @@ The commons judges the orders that bind the whole fleet, and sends the controls 
 about one action is judged here: it takes effect whole, or raises and changes nothing.
 """
 
+from operator import attrgetter
+
 from msgspec.structs import replace
 
 from galewatch.errors import FORBIDDEN, Refusal
 from galewatch.gate import records
 from galewatch.gate.decider.context import Component, Context
+from galewatch.gate.decider.effects import OTHER_CAUSE
 from galewatch.gate.decider.endings import Endings
 from galewatch.gate.decider.lifecycle import Lifecycle
-from galewatch.gate.decider.rules import STOP_RULE
+from galewatch.gate.decider.rules import SITE_RULE, STOP_RULE
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.gate.state.clock import Moment
@@ -19,6 +22,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.scopes import surely_in_scope
 from galewatch.packed_dict import items_in_use
+from galewatch.policy.world import split_key
 
 
 class Orders(Component):
@@ -28,8 +32,9 @@ class Orders(Component):
 
     # The controls
 
-    def follow_controls(self, before: Controls) -> None:
-        """Makes due whatever a change of the stops or sites may bear on. It runs no rule."""
+    def follow_controls(self, before: Controls) -> bool:
+        """Makes due whatever a change of the controls may bear on, and returns whether any kind may have
+        entered or left shadow mode. It runs no rule."""
         controls = self._controls
         if before.stops != controls.stops:
             self._stir_actions()
@@ -37,6 +42,10 @@ class Orders(Component):
             self._cases.wake_blocked_by(STOP_RULE)
         if (before.sites, before.kubeconfig_sites) != (controls.sites, controls.kubeconfig_sites):
             self._stir_actions()
+        if has_other_modes := _read_modes(before) != _read_modes(controls):
+            self._cases.wake_blocked_by(SITE_RULE)
+            self._follow_modes(before)
+        return bool(has_other_modes)
 
     def doubt_all(self, cause: str) -> None:
         """Begins a generation. The log may have lost the claim of any unfinished action."""
@@ -45,6 +54,52 @@ class Orders(Component):
 
     def _stir_actions(self) -> None:
         self._targets.changed.update(act.key for act in self._targets.live.values())
+
+    def _follow_modes(self, before: Controls) -> None:
+        """When a kind leaves shadow mode, what it only pretended to do must not keep it from doing it."""
+        targets, controls, by_sites = self._targets, self._controls, dict[tuple[str, str], set[str]]()
+
+        def changed_kinds(target: str) -> set[str]:
+            if (sites := (before.site_of(target), controls.site_of(target))) not in by_sites:
+                by_sites[sites] = {
+                    kind
+                    for kind in self._actions
+                    if _way_of(before, kind, target) != _way_of(controls, kind, target)
+                }
+            return by_sites[sites]
+
+        targets.changed.update(
+            act.key for act in targets.live.values() if act.kind in changed_kinds(act.target)
+        )
+        for need, case in self._cases.by_need.items():
+            if (kinds := changed_kinds(need.target)) and (need.kind in kinds or case.blocker == OTHER_CAUSE):
+                self._cases.due.add(need)
+        for key, state in targets.states.items():
+            if not (kinds := changed_kinds(target := split_key(key)[1])):
+                continue
+            if state.may_have_shadows:
+                targets.changed.add(key)
+            real = {kind for kind in kinds if controls.mode(kind, target) != "shadow"}
+            if real and (left := self._without_shadows(state, real)) != state:
+                targets.put(key, replace(left, settled_at=self._clock.position))
+
+    def _without_shadows(self, state: TargetState, kinds: set[str]) -> TargetState:
+        in_force = {
+            kind + effect.item: replace(effect, undo_pretended=False)
+            if self._summary.undos.get(kind) in kinds
+            else effect
+            for kind, effect in state.active_effects()
+            if not (effect.shadow and kind in kinds)
+        }
+        return replace(
+            state,
+            in_force=in_force,
+            past=tuple(past for past in state.past if not (past.shadow and past.kind in kinds)),
+            rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in kinds),
+            outcome_checks=tuple(
+                check for check in state.outcome_checks if not (check.shadow and check.kind in kinds)
+            ),
+        )
 
     # Orders about one action. Each returns None if this decider has no action that the order applies to.
 
@@ -61,8 +116,7 @@ class Orders(Component):
             self._lifecycle.decline(act, order.author, f"{order.author} cancelled it{_because(order)}")
         elif act.state == "pending":
             note, time = f"approved by {order.author}{_because(order)}", self._clock.time
-            approved = replace(act, approved=True, approved_by=order.author, approve_by=None)
-            self._targets.put_act(replace(approved, note=note, waiting_since=time))
+            self._targets.put_act(replace(act, approved=True, approve_by=None, note=note, waiting_since=time))
         else:
             raise Refusal("conflict", f"action {order.action!r} is not pending")
         self._targets.changed.add(act.key)
@@ -112,6 +166,14 @@ class Orders(Component):
         state = _with_step_resolved(state, number_of(order.action), self._clock.now if is_done else None)
         state = state.resolved(order.action, left_nothing=not is_done)
         return replace(state, in_force=in_force, settled_at=self._clock.position)
+
+
+_read_modes = attrgetter("modes", "settings", "named_actuators", "sites", "kubeconfig_sites")
+"""Reads all that says whether and where an action would be carried out."""
+
+
+def _way_of(controls: Controls, kind: str, target: str) -> tuple[object, ...]:
+    return controls.modes.get(kind), controls.mode(kind, target), controls.actuator_for(kind, target)
 
 
 def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:

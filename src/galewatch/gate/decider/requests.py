@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
-from galewatch.evidence.premises import Plan, Standing, declared_params
+from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.decider.asking import OpenAsks
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import lifted_by
@@ -46,7 +46,7 @@ class OperatorRequests(Component):
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
-        is_shadow = self._targets.is_shadow(need, item, by_person=True)
+        is_shadow = self._targets.is_shadow(need, item)
         if self._merges(need, item, params, release, request):
             self._close(request, "merged", f"{need.kind} is already in force")
         elif block := (
@@ -103,14 +103,10 @@ class OperatorRequests(Component):
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None
-        standing, notices = self._standing(need), self._cases[need].status.notices
+        standing, notices = self._targets.standing_for(need), self._cases[need].status.notices
         return current_release(
             notices, standing.rollbacks, declared.reverts_deploy_within_s, standing.unheeded
         )
-
-    def _standing(self, need: Need) -> Standing:
-        is_shadow = self._targets.is_shadow(need, by_person=True)
-        return self._targets.standing_of(need.kind, self._summary.key_of(need), is_shadow)
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
         sources = self._summary.sources.get(need.kind, {})
@@ -165,8 +161,6 @@ class OperatorRequests(Component):
             state.unfinished,
             state.in_force.get(need.kind + item) if need.kind in self._summary.undos else None,
         )
-        if effect and effect.shadow and not self._targets.is_shadow(need, item, by_person=True):
-            effect = None  # It was a step after a shadow.
         if act and act.kind == need.kind:
             if act.abort or act.state == "unknown" or not is_alike(act.params, params):
                 return False
@@ -187,7 +181,7 @@ class OperatorRequests(Component):
         )
 
     def _was_rolled_back(self, need: Need, release: Release | None) -> bool:
-        rollbacks = self._standing(need).rollbacks
+        rollbacks = self._targets.standing_for(need).rollbacks
         return release is not None and any(rollback.position == release.position for rollback in rollbacks)
 
     def _makes_no_sense(

@@ -8,7 +8,6 @@ from galewatch.gate import state_diff
 from galewatch.gate.decider.decider import Decider
 from galewatch.gate.decider.for_replicas import Questions, standings_of
 from galewatch.gate.news import News
-from galewatch.gate.report import EPISODES_PATH
 from galewatch.gate.result import Result
 from galewatch.gate.support import Mood
 from galewatch.gate.view_changes import ViewChanges
@@ -75,8 +74,6 @@ class ResultWriter:
         return changes
 
     def _take_rows(self, decider: Decider) -> state_diff.EncodedRows | None:
-        for need, lines in decider.episodes.take_rows(decider.targets.acts).items():
-            self._lasting.note(EPISODES_PATH, need, lines)
         rows = self._lasting.take()
         for need in sorted(self._dismissals):
             dismissal = self._dismissals.pop(need)

@@ -80,8 +80,6 @@ class TargetReviews(Component):
                 self._proposer.recount(key)
         else:  # Nothing expires before the timer that is set. Leaving that as it is also saves a row.
             wake_at = min(soonest(time, wake_at), state.wake_at)
-        if has_changed and (state.selected or self._controls.mode_selectors):
-            targets.copy_selected_modes(key)
         if causes and (act := targets[key].unfinished):
             causes = [cause._replace(action_kind=act.kind) for cause in causes]
         self._pages.give_for_target(key, causes)

@@ -39,8 +39,6 @@ class SlotDecisions(Component):
         rule: str | None = None,
         number: int = UNNUMBERED,
     ) -> None:
-        if outcome == "blocked":
-            self._memory.blocked.append(need)
         tally = case.status.tally
         votes = tally.ayes + tally.noes if tally else ()
         others = [vote for vote in votes if vote not in supporters] if len(votes) > len(supporters) else ()

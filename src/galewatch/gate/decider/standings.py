@@ -4,11 +4,11 @@ from functools import lru_cache
 
 import msgspec
 
+from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.deploys.storage.histories import rollback_standards
 from galewatch.evidence.premises import AGENT, Standing, Turn
-from galewatch.gate.decider.modes import Modes
-from galewatch.gate.decider.target_state import OutcomeCheck, TargetState, heeded
+from galewatch.gate.decider.target_state import UNTOUCHED, OutcomeCheck, TargetState
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import WHOLE, Item, overlap, params_of
 from galewatch.policy.world import Need, Needs, split_key, target_key
@@ -21,23 +21,41 @@ def _unheeded(
     kind: str, standards: tuple[tuple[str, str, float], ...], in_shadow: frozenset[str]
 ) -> tuple[Standard, ...]:
     own = {name for owner, name, _ in standards if owner == kind}
-    kept = {
+    heeded = {
         (name, value)
         for owner, name, share in standards
-        if owner == kind or (name not in own and owner not in in_shadow)
+        if owner == kind or (name not in own and (kind in in_shadow or owner not in in_shadow))
         for value in (share, None)
     }
     every = dict.fromkeys((name, value) for _, name, share in standards for value in (share, None))
-    return tuple(standard for standard in every if standard not in kept)
+    return tuple(standard for standard in every if standard not in heeded)
 
 
-class Standings(Modes):
+class Standings:
     def __init__(self, states: dict[str, TargetState], kinds: Needs, controls: Controls) -> None:
-        super().__init__(states, kinds, controls)
+        self.states, self._kinds, self._controls = states, kinds, controls
+        """By `target_key`."""
         self._rollback_kinds = {
             kind for kind, action in kinds.policy.actions.items() if action.reverts_deploy_within_s
         }
         self._standards = tuple(rollback_standards(kinds.policy))
+
+    def __getitem__(self, key: str) -> TargetState:
+        return self.states.get(key, UNTOUCHED)
+
+    def is_shadow(self, need: Need, item: Item = WHOLE) -> bool:
+        """Whether it would only be pretended. So is the undo of an action that was.
+
+        With no item, this and the next are about the one whose turn it is.
+        """
+        undone = None
+        if undoes := self._kinds.policy.actions[need.kind].undoes:
+            state = self[self._kinds.key_of(need)]
+            undone = state.in_force.get(undoes + (item or state.turns.get(need.kind, WHOLE)))
+        return (undone is not None and undone.shadow) or self._controls.mode(*need) == "shadow"
+
+    def is_pretended(self, excuse: Excuse, key: str) -> bool:
+        return self._controls.mode(excuse.kind, split_key(key)[1]) == "shadow"
 
     def real_rollbacks(self, service: str) -> list[Rollback]:
         """Returns a service's rollbacks, without those that were only pretended."""
@@ -45,11 +63,8 @@ class Standings(Modes):
         return [rollback for rollback, pretended in rollbacks if not pretended]
 
     def standing_for(self, need: Need, item: Item = WHOLE) -> Standing:
-        """With no item, it is about the one whose turn it is."""
-        standing = self.standing_of(
-            need.kind, self._kinds.key_of(need), is_shadow := self.is_shadow(need, item)
-        )
-        return self.with_turn(standing, need, item, is_shadow) if item else standing
+        standing = self.standing_of(need.kind, self._kinds.key_of(need), self.is_shadow(need, item))
+        return self.with_turn(standing, need, item) if item else standing
 
     def standing_of(self, kind: str, key: str, is_shadow: bool) -> Standing:
         """Returns a target's standing as an action of this kind must heed it."""
@@ -57,19 +72,18 @@ class Standings(Modes):
         unheeded = self.unheeded(kind) if len(self._rollback_kinds) > 1 else ()
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
 
-    def with_turn(self, standing: Standing, need: Need, item: Item, is_shadow: bool) -> Standing:
+    def with_turn(self, standing: Standing, need: Need, item: Item) -> Standing:
         """As if it were this item's turn. Only a step that was about the same item admits it."""
         after, state = self._kinds.policy.actions[need.kind].after, self[self._kinds.key_of(need)]
         before = (
             check for check in state.outcome_checks if check.kind == after and overlap(check.item, item)
         )
-        admits = any(self.admits_a_step(state, check, is_shadow) for check in before)
+        admits = any(self.admits_a_step(state, check) for check in before)
         turns = self._turns({need.kind: item})
         return msgspec.structs.replace(standing, turns=turns, admitted=(need.kind,) * admits)
 
-    def admits_a_step(self, state: TargetState, outcome_check: OutcomeCheck, is_shadow: bool = False) -> bool:
-        """`is_shadow` says whether that next step would be one."""
-        if state.is_retried(outcome_check.kind, outcome_check.item) or outcome_check.shadow > is_shadow:
+    def admits_a_step(self, state: TargetState, outcome_check: OutcomeCheck) -> bool:
+        if state.is_retried(outcome_check.kind, outcome_check.item):
             return False
         return outcome_check.calls_for_more and not self.halt(state, outcome_check)
 
@@ -81,8 +95,13 @@ class Standings(Modes):
             outcome_check.step and outcome_check.step.after,
         }
         faults = {outcome_check.kind: [self._fault(state, outcome_check)]}
-        for check in reversed(heeded(state.outcome_checks, outcome_check.shadow)):
-            if check.step and check.kind in before and overlap(outcome_check.item, check.item):
+        for check in reversed(state.outcome_checks):
+            if (
+                check.step
+                and not check.shadow
+                and check.kind in before
+                and overlap(outcome_check.item, check.item)
+            ):
                 before.add(check.step.after)
                 faults.setdefault(check.kind, []).append(self._fault(state, check))
         fault = next((f"{kind} {found[0]}" for kind, found in faults.items() if all(found)), "")
@@ -91,19 +110,28 @@ class Standings(Modes):
     def _skipped(self, state: TargetState, outcome_check: OutcomeCheck) -> str:
         """An edit may have put a step before those that were taken. The rest then wait until it has not
         helped either, unless the agent has no such step to take because its effect is there already."""
-        checks = heeded(state.outcome_checks, outcome_check.shadow)
-        steps = [check for check in checks if check.step and overlap(outcome_check.item, check.item)]
-        followed = {check.step.after for check in steps if check.step}
+        followed = {
+            check.step.after
+            for check in state.outcome_checks
+            if check.step and overlap(outcome_check.item, check.item)
+        }
         for kind in self._kinds.policy.steps_before(outcome_check.kind):
             if kind in followed:
                 continue
-            outcomes = [check.outcome for check in steps if check.kind == kind]
+            outcomes = [
+                check.outcome
+                for check in state.outcome_checks
+                if check.step
+                and check.kind == kind
+                and not check.shadow
+                and overlap(outcome_check.item, check.item)
+            ]
             if outcomes and "did_not_help" not in outcomes:
                 return f"{kind} comes first, and may have been enough"
             is_there = kind in self._kinds.lasting and any(
                 other_kind == kind
                 and effect.is_whole
-                and effect.shadow <= outcome_check.shadow
+                and not effect.shadow
                 and overlap(outcome_check.item, effect.item)
                 for other_kind, effect in state.active_effects()
             )
@@ -124,12 +152,12 @@ class Standings(Modes):
         return {kind: Turn(item, params_of(self._kinds.sources[kind], item)) for kind, item in items.items()}
 
     def unheeded(self, kind: str) -> tuple[Standard, ...]:
-        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards.
-        It is the same for all services, so a kind that is real on any heeds none in shadow on any."""
+        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
         if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
             return ()
-        is_real = self._controls.modes_anywhere(kind) != {"shadow"}
-        in_shadow = frozenset(filter(self.may_be_shadow, self._rollback_kinds) if is_real else ())
+        in_shadow = frozenset(
+            other for other in self._rollback_kinds if self._controls.mode(other) == "shadow"
+        )
         return _unheeded(kind, self._standards, in_shadow)
 
     def standing(self, key: str, with_shadows: bool = False) -> Standing:
@@ -179,12 +207,12 @@ class Standings(Modes):
     def _steps(self, state: TargetState, with_shadows: bool) -> tuple[tuple[str, ...], tuple[str, ...]]:
         """A standing's `tried` and `admitted`."""
         patient, next_steps = self._kinds.patient, self._kinds.next_steps
-        checks = heeded(state.outcome_checks, with_shadows)
-        outcome_checks = [check for check in checks if check.step or check.kind in patient]
+        heeded = (check for check in state.outcome_checks if with_shadows or not check.shadow)
+        outcome_checks = [check for check in heeded if check.step or check.kind in patient]
         admitted = (
             next_steps[check.kind]
             for check in outcome_checks
-            if check.kind in next_steps and self.admits_a_step(state, check, with_shadows)
+            if check.kind in next_steps and self.admits_a_step(state, check)
         )
         tried = (
             check.kind + check.item

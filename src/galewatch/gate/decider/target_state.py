@@ -13,7 +13,6 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.gate.state.actions import ActionRecord, Judgement
 from galewatch.gate.state.clock import Moment
-from galewatch.gate.state.controls import SelectedMode
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import WHOLE, Item, overlap
 from galewatch.policy.schema import Params, Policy
@@ -58,8 +57,6 @@ class PastAction(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its id, if it failed and nobody has resolved it."""
     left_nothing: bool = False
     """A person resolved it as `failed`."""
-    selected: SelectedMode | None = None
-    """The mode that a selector gave it at its commit. Its effect takes this over."""
 
     @property
     def deed(self) -> str:
@@ -99,8 +96,6 @@ class ActiveEffect(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     item: Item = WHOLE
     cluster: str = ""
     """The Kubernetes cluster in which its target had been discovered, if it had."""
-    selected: SelectedMode | None = None
-    """The mode that a selector gave its action, which its undo may inherit."""
 
     def kind(self, name: str) -> str:
         """Given the name under which it is in force."""
@@ -195,7 +190,7 @@ class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """It failed, or was aborted or overruled, and so was not judged by its symptom."""
     shadow: bool = False
     by_person: bool = False
-    """These two settle like any other, but their outcomes are never shown, and admit no real step."""
+    """These two settle like any other, but their outcomes are never shown, and admit no step."""
     item: Item = WHOLE
     began: float = 0.0
     """For an item: the log time of its commit."""
@@ -206,8 +201,7 @@ class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
 
     @property
     def calls_for_more(self) -> bool:
-        """Whether a next step is due. After a shadow, that is a shadow too."""
-        return self.outcome == "did_not_help" and not self.by_person
+        return self.outcome == "did_not_help" and not (self.shadow or self.by_person)
 
     @property
     def was_interrupted(self) -> bool:
@@ -215,11 +209,6 @@ class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
         return (
             self.step is not None and not self.step.halt and self.is_cut_short and self.outcome == "unknown"
         )
-
-
-def heeded(checks: Iterable[OutcomeCheck], with_shadows: bool) -> list[OutcomeCheck]:
-    """A shadow heeds every action before it, and a real action heeds no shadow."""
-    return [check for check in checks if with_shadows or not check.shadow]
 
 
 def step_after(after: str | None, kind: str, item: Item, earlier: Iterable[OutcomeCheck]) -> LadderStep:
@@ -258,8 +247,6 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
     former_pools: tuple[FormerPool, ...] = ()
     retried: tuple[Retried, ...] = ()
-    selected: dict[str, SelectedMode] = {}
-    """By kind, while it may have shadows. It is a copy for the gate's view, which knows no labels."""
 
     def is_retried(self, kind: str, item: Item) -> bool:
         return bool(self.retried) and any(retried[:2] == (kind, item) for retried in self.retried)

@@ -11,14 +11,13 @@ from galewatch.gate.decider.target_state import (
     Spent,
     TargetState,
 )
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.actions import ActionRecord, Judgement
 from galewatch.gate.state.clock import Moment
-from galewatch.gate.state.controls import Controls, SelectedMode
+from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import Timers
 from galewatch.packed_dict import PackedDict, items_in_use
 from galewatch.policy.items import Item, overlap
-from galewatch.policy.world import Need, split_key
+from galewatch.policy.world import Need, Needs, split_key
 
 
 def with_dormant_packed(states: dict[str, TargetState]) -> dict[str, TargetState]:
@@ -27,9 +26,8 @@ def with_dormant_packed(states: dict[str, TargetState]) -> dict[str, TargetState
 
 
 class Targets(Standings):
-    def __init__(self, states: dict[str, TargetState], summary: InventorySummary, controls: Controls) -> None:
-        super().__init__(states, summary, controls)
-        self._summary = summary
+    def __init__(self, states: dict[str, TargetState], kinds: Needs, controls: Controls) -> None:
+        super().__init__(states, kinds, controls)
         self.live = {act.id: act for state in states.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
         self.timers = Timers(states)
@@ -42,18 +40,6 @@ class Targets(Standings):
 
     def site_of(self, target: str) -> str:
         return self._controls.site_of(target)
-
-    def _selected(self, need: Need) -> SelectedMode | None:
-        labels = self._summary.fleet.labels_of(self._summary.policy.actions[need.kind].target, need.target)
-        return self._controls.selected_mode(need.kind, labels)
-
-    def copy_selected_modes(self, key: str) -> None:
-        """Brings `TargetState.selected` up to date."""
-        state, (of, target) = self[key], split_key(key)
-        kinds = self._summary.kinds_on[of] if self._controls.mode_selectors and state.may_have_shadows else ()
-        selected = {kind: found for kind in kinds if (found := self.selected_mode(Need(kind, target)))}
-        if selected != state.selected:
-            self.states[key] = msgspec.structs.replace(state, selected=selected)
 
     def judge(self, outcome_check: OutcomeCheck, outcome: Judgement) -> OutcomeCheck:
         if not (outcome_check.shadow or outcome_check.by_person):

@@ -42,8 +42,8 @@ class ItemTurns(Component):
         return chosen
 
     def _rank(self, need: Need, item: Item, status: NeedStatus) -> tuple[float, ...] | None:
-        """A shadow goes after the others, and then one that is held back. So does one that has had the action
-        since it began to fire, or it could take every turn. Otherwise the longest firing goes first."""
+        """One that is held back goes after the others. So does one that has had the action since it began
+        to fire, or it could take every turn. Otherwise the longest firing goes first."""
         symptoms = status.of(item).symptoms
         planned = symptoms and self._plans.plan(need, self._targets.standing_for(need, item), ())
         if not (symptoms and planned):
@@ -54,7 +54,6 @@ class ItemTurns(Component):
             return None
         served = planned.dated_from if planned.dated_from > status.of(item).failing_since else -math.inf
         return (
-            self._targets.is_shadow(need, item),
             self._rules.holds_back_s(need, planned.params, item),
             self._is_left_alone(need, item),
             awaits_samples,

@@ -17,14 +17,12 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import changes, current_release
-from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.context import Component
 from galewatch.gate.lockstep import VetoEnded, VetoesOverruled
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.need_status import AWAY_S_MAX, NeedStatus
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.rulebook.kinds import reads_instances
-from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.controls import EndedVeto, Placed, for_a_person, is_repeat, is_unapproved
 from galewatch.policy.items import WHOLE, Item, labels_in, overlap
 from galewatch.policy.world import Need, target_key
@@ -44,8 +42,6 @@ class Vetoes(Component):
             return
         of, labels = self._actions[need.kind].target, dict(labels_in(item)) or None
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
-        if not is_unapproved(veto) and (number := self._agents_action(need, item)):
-            self._memory.vetoed.append((need, number))
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
         elif self._has_had_a_departure(need, item) and not is_unapproved(veto):
@@ -59,22 +55,6 @@ class Vetoes(Component):
             self._remember(veto, max(taken, default=0.0), 0)
         else:
             self._place(veto, self._clock.time)
-
-    def _agents_action(self, need: Need, item: Item) -> int | None:
-        """Returns the number of the agent's real action that a veto is against. To undo one whose symptom has
-        gone says nothing against it."""
-        state = self._targets[self._summary.key_of(need)]
-        if (act := state.unfinished) and (act.kind, act.item) == (need.kind, item):
-            return act.number if act.by == AGENT else None
-        effect = state.in_force.get(need.kind + item)
-        if (
-            effect is None
-            or effect.shadow
-            or effect.by != AGENT
-            or self._cases[need].status.of(item).has_gone
-        ):
-            return None
-        return number_of(effect.action)
 
     def _has_had_a_departure(self, need: Need, item: Item) -> bool:
         """Tells whether the target or a failing instance has left since the vetoed action was decided."""

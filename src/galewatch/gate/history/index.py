@@ -1,4 +1,4 @@
-"""Finds decisions without reading them: eleven bytes for each, in columns that are searched whole.
+"""Finds decisions without reading them: ten bytes for each, in columns that are searched whole.
 
 It is worked out from the history and is no part of a seal, so chunks of any release get one. The fold never
 waits for it: a read first indexes whatever it needs and lacks, and `keep_up` makes that rare.
@@ -11,7 +11,7 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Any, Literal, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -19,7 +19,6 @@ import xxhash
 from numpy.typing import NDArray
 
 from galewatch.errors import Unavailable
-from galewatch.evidence.premises import AGENT
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.rows import History, HistoryRows
 
@@ -44,18 +43,12 @@ class _Heading(msgspec.Struct, gc=False):
     kind: str = ""
     state: str = ""
     outcome: str = ""
-    by: str = ""
-
-    @property
-    def actor(self) -> str:
-        """All people count as one, so that the column stays narrow."""
-        return AGENT if self.by == AGENT else "person"
 
 
 _decode_headings = msgspec.json.Decoder(_Heading).decode_lines
 _FIELDS = {
     "decisions": {"kind": "kind", "outcome": "outcome"},
-    "actions": {"kind": "kind", "ending": "state", "actor": "actor"},
+    "actions": {"kind": "kind", "ending": "state"},
     "outcomes": {"judgement": "outcome"},
 }
 """For each sequence: the columns of words that it fills, and from which field."""
@@ -67,8 +60,6 @@ class _Summary(msgspec.Struct, array_like=True):
     """Their hashes, for decisions."""
     words: dict[str, tuple[list[str], bytes]]
     """By column: the distinct words, and each row's place among them."""
-    format: Literal[2]
-    """Raise it when `_FIELDS` changes. Summaries of another format are made again."""
 
 
 def _hash(target: str) -> int:
@@ -83,34 +74,29 @@ def _summarize(sequence: str, lines: bytes) -> _Summary:
         words[column] = list(distinct), np.array(places, "<u2").tobytes()
     targets = [_hash(row.subject) for row in rows] if sequence == "decisions" else []
     numbers = np.array([row.number for row in rows], "<i8")
-    return _Summary(numbers.tobytes(), np.array(targets, "<u4").tobytes(), words, 2)
+    return _Summary(numbers.tobytes(), np.array(targets, "<u4").tobytes(), words)
 
 
 class _Block:
     def __init__(self) -> None:
         self.columns = defaultdict[str, _Column](lambda: np.zeros(BLOCK_ROWS, np.uint8))
-        self._counts: dict[int | None, Counter[tuple[int, int]]] = {}
-        """Of the whole block, by actor."""
+        self._counts: Counter[tuple[int, int]] | None = None
 
     def put(self, name: str, places: NDArray[np.int64], values: _Column) -> None:
         """A column is only as wide as its largest value."""
         width = np.promote_types(self.columns[name].dtype, np.min_scalar_type(values.max()))
         column = self.columns[name] = self.columns[name].astype(width, copy=False)
-        column[places], self._counts = values, {}
+        column[places], self._counts = values, None
 
-    def counts(self, start: int, actor: int | None) -> Counter[tuple[int, int]]:
-        """From that place on, by the codes of a kind, and of an ending or a judgement."""
-        if not start and actor in self._counts:
-            return self._counts[actor]
-        found, kinds = Counter[tuple[int, int]](), self.columns["kind"][start:].astype(np.int64)
-        is_wanted = True if actor is None else self.columns["actor"][start:] == actor
-        for codes in self.columns["ending"][start:], self.columns["judgement"][start:]:
-            width = int(codes.max()) + 1
-            counts = np.bincount((kinds * width + codes)[(codes > 0) & is_wanted])
-            found.update({divmod(int(at), width): int(counts[at]) for at in counts.nonzero()[0]})
-        if not start:
-            self._counts[actor] = found
-        return found
+    def counts(self) -> Counter[tuple[int, int]]:
+        """By the codes of a kind, and of an ending or a judgement."""
+        if self._counts is None:
+            self._counts = Counter()
+            for codes in self.columns["ending"], self.columns["judgement"]:
+                width = int(codes.max()) + 1
+                counts = np.bincount((self.columns["kind"].astype(np.int64) * width + codes)[codes > 0])
+                self._counts.update({divmod(int(at), width): int(counts[at]) for at in counts.nonzero()[0]})
+        return self._counts
 
 
 class Fate(NamedTuple):
@@ -166,20 +152,16 @@ class Index:
         ending, judgement, chunk = (columns[name].item(place) for name in Fate._fields)
         return Fate(self._words[ending] or None, self._words[judgement] or None, chunk - 1 if chunk else None)
 
-    async def counts(self, first: int = 1, only_agents: bool = False) -> dict[str, dict[str, int]]:
-        """By kind: how many actions ended in each state, and how many had each outcome. `first` is the
-        number of the earliest decision that counts."""
+    async def counts(self) -> dict[str, dict[str, int]]:
+        """By kind: how many actions ended in each state, and how many had each outcome."""
         sequences = self._history.outcomes, self._history.actions  # An outcome's kind is its action's.
-        lacking = (rows.chunks[at] for rows in sequences for at in self._lacks(rows))
-        if sum(chunk.highest >= first for chunk in lacking) > UNCOUNTED_CHUNKS_MAX:
+        if sum(len(self._lacks(rows)) for rows in sequences) > UNCOUNTED_CHUNKS_MAX:
             raise Unavailable("the decision history is still being indexed")
         for rows in sequences:
-            await self._cover(rows, range(first, self._history.total + 1))
+            await self._cover(rows, range(1, self._history.total + 1))
         by_kind = defaultdict[str, Counter[str]](Counter)
-        actor = self._code(AGENT) if only_agents else None
-        for number in [number for number in self._blocks if number >= first // BLOCK_ROWS]:
-            start = first % BLOCK_ROWS if number * BLOCK_ROWS < first > 1 else 0
-            for (kind, word), count in self._blocks[number].counts(start, actor).items():
+        for block in list(self._blocks.values()):
+            for (kind, word), count in block.counts().items():
                 by_kind[self._words[kind]][self._words[word]] += count
             await asyncio.sleep(0)
         return {kind: dict(counts) for kind, counts in by_kind.items()}

@@ -8,11 +8,9 @@ Invariant: a reader gets the true rows or `Unavailable`, never a list with a gap
 import asyncio
 import contextlib
 import math
-from bisect import bisect_left
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from itertools import groupby
-from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -22,9 +20,7 @@ from galewatch.gate.given_order import FoundOrders, OrderSearch
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.index import Index
 from galewatch.gate.history.order_search import search_orders
-from galewatch.gate.history.report_counts import EpisodeReader, make_report
 from galewatch.gate.history.rows import CHUNK_ROWS, Chunk, History
-from galewatch.gate.report import TrustReport
 from galewatch.gate.state.actions import ActionRecord
 
 CHUNKS_CACHED = 4
@@ -74,7 +70,6 @@ class HistoryReader:
         """`content` reads a chunk, and `kept` is the index's folder."""
         self._history, self._content, self.index = history, content, Index(history, content, kept)
         self._cache: OrderedDict[str, _OpenChunk] = OrderedDict()
-        self._episodes = EpisodeReader(history.episodes, content)
         self._threads = asyncio.Semaphore(THREADS)
 
     async def decisions(
@@ -190,21 +185,6 @@ class HistoryReader:
     async def orders(self, search: OrderSearch) -> FoundOrders:
         async with self._threads:
             return await search_orders(self._history.orders, self._content, search)
-
-    async def report(self, kinds: Iterable[str], since: float) -> TrustReport:
-        first = await self._first_decision(since)
-        events = await self._episodes.values_since(since)
-        counts = await self.index.counts(first, only_agents=True)
-        return await asyncio.to_thread(make_report, kinds, counts, events, first)
-
-    async def _first_decision(self, since: float) -> int:
-        """Returns the number of the first from then on, or else of the next to come. Times never fall."""
-        rows = self._history.decisions
-        if (at := bisect_left(rows.chunks, since, key=attrgetter("until"))) == len(rows.chunks):
-            return self._history.chunked + 1 + bisect_left(rows.recent, since, key=attrgetter("time"))
-        opened = await self._open(chunk := rows.chunks[at])
-        places = range(chunk.highest + 1 - chunk.lowest)
-        return chunk.lowest + bisect_left(places, since, key=lambda at: _decode_listed(opened.line(at)).time)
 
     async def closed_catalog(self, version: int) -> bytes | None:
         """It bypasses the cache, since a catalog is large and the caller keeps it."""

@@ -7,8 +7,6 @@
 
 `orders` has what people have ordered, and is numbered by position.
 
-`episodes` has what the report counts beside actions and outcomes. Its rows' times are in no order.
-
 `catalogs` has the last catalog of each closed epoch, which names the events of that epoch's frames. Each is
 large, and a chunk by itself.
 
@@ -24,14 +22,12 @@ import msgspec
 from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.history.files import Files
 from galewatch.gate.output import Output
-from galewatch.gate.report import EpisodeRow
 from galewatch.policy.topology import ClosedEpoch
 
 CHUNK_ROWS = 1024
 _LEVEL = 1
 """Level 6 makes files 7% smaller, and takes six times as long."""
 _decode_order = msgspec.json.Decoder(GivenOrder).decode
-_decode_episode = msgspec.json.Decoder(EpisodeRow).decode
 
 
 class HistoryRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -87,11 +83,10 @@ class History(msgspec.Struct):
     catalogs: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("catalogs"))
     outcomes: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("outcomes"))
     orders: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("orders"))
-    episodes: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("episodes"))
 
     @property
     def sequences(self) -> tuple[HistoryRows, ...]:
-        return self.decisions, self.actions, self.catalogs, self.outcomes, self.orders, self.episodes
+        return self.decisions, self.actions, self.catalogs, self.outcomes, self.orders
 
     @property
     def chunk_names(self) -> list[str]:
@@ -121,10 +116,6 @@ class History(msgspec.Struct):
         self.record_catalogs(output.closed_catalogs)
         self.record_outcomes(output.judged)
         self.record_orders(output.orders)
-        self.record_episodes(output.episodes)
-
-    def record_episodes(self, lines: Iterable[bytes]) -> None:
-        self.episodes.recent += [HistoryRow(0, _decode_episode(line).time, line) for line in lines]
 
     def record_orders(self, lines: Iterable[bytes]) -> None:
         for line in lines:

@@ -174,8 +174,8 @@ class DeciderPart(LockstepPart):
             decider.orders.doubt_all(barrier.order.cause)  # A drill is about to unset their actuators.
         if isinstance(barrier, commands.Adopt):
             decider = self.decider = decider.successor(barrier.policy, barrier.is_founding)
-        decider.orders.follow_controls(before := self.memory.follow(past.shared))
-        decider.mode_changes.follow_controls(before)
+        if decider.orders.follow_controls(self.memory.follow(past.shared)):
+            decider.failures.review_all()
         decider.holds.place_copies(past.holds)
         if isinstance(barrier, commands.Skip) and controls.unseen_stop == self.memory.clock.index:
             decider.wind_down("the gates failed on an entry, and stopped all actions")

@@ -83,8 +83,6 @@ class ActionRecord(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     awaits_from: int = 0
     """The position at which it began to await approval."""
     approved: bool = False
-    approved_by: str = ""
-    """Releases up to 0.9.0 did not record it."""
     waiting_since: float = 0
     """The log time of its commit, its approval or its first claim. Its wait for a start counts from here."""
     claimed_at: float = 0.0

@@ -8,8 +8,8 @@ Invariant: each author's stop and hold, and each veto of each item, is a record 
 author's same order replaces one.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import NamedTuple, get_args
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import get_args
 from urllib.parse import parse_qs
 
 import msgspec
@@ -33,17 +33,12 @@ from galewatch.gate.records import (
 from galewatch.gate.state.clock import LAG_S_MAX, Clock
 from galewatch.gate.state.sites import SOURCE_UNREAD_S_MAX, Site, SourceState, kubeconfig_of
 from galewatch.log.ledger.tokens import speaks_for
-from galewatch.matchers import compiled
 from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import UNNAMED, in_words, site_of
 
 UNAPPROVED = "nobody approved it in time"
 HOLD_TABLES = "holds", "set_at", "merged", "ended_vetoes"
 """The fields of the controls that are filed under the names of holds."""
-IS_NEW = "it is new"
-"""The reason of the shadow mode in which a kind starts by itself."""
-MODE_SELECTORS_MAX = 100
-"""For each kind. A target's mode is found by trying them in turn."""
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
 
@@ -90,15 +85,6 @@ class EndedVeto(msgspec.Struct, frozen=True):
     """The recovery's samples lie between these."""
 
 
-class SelectedMode(NamedTuple):
-    """The mode that an order with a selector gives the targets which match."""
-
-    mode: Mode
-    expires_s: float
-    position: int
-    """Of the order."""
-
-
 class Controls(msgspec.Struct):
     generation: int = 0
     generation_after: int = 0
@@ -136,9 +122,6 @@ class Controls(msgspec.Struct):
     """The holds on services that an earlier release may have merged across namespaces. With each, the ids of
     the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
     modes: dict[str, SetMode] = {}
-    """By kind: the last order with no selector."""
-    mode_selectors: dict[str, tuple[tuple[SetMode, int], ...]] = {}
-    """By kind: the orders since that one, each with its position, the newest first. None is empty."""
     set_at: dict[str, int] = {}
     """The position of each hold and mode."""
     policies_at: tuple[int, ...] = ()
@@ -255,34 +238,16 @@ class Controls(msgspec.Struct):
             return False
         return max(clock.time - source.read.time, clock.steady - source.read.steady) > SOURCE_UNREAD_S_MAX
 
-    def selected_mode(self, kind: str, labels: Mapping[str, str]) -> SelectedMode | None:
-        """Returns that of the newest order whose selector matches a target's labels."""
-        for order, position in self.mode_selectors.get(kind, ()):
-            if compiled(order.select).match(labels):
-                return SelectedMode(order.mode, order.expires_s, position)
-        return None
-
-    def may_inherit(self, undo: str, selected: SelectedMode) -> bool:
-        """Tells whether an undo takes this mode from its action. It does unless a person has ordered one for
-        it, or it has started in shadow since that selector was given, as under a new name."""
-        order = self.modes.get(undo)
-        is_ordered = order and (order.key or order.reason != IS_NEW)
-        return order is None or (not is_ordered and (order.prefix or 0) < selected.position)
-
-    def modes_anywhere(self, kind: str) -> set[Mode]:
-        """Returns each mode that the kind may have on some target."""
-        selected = (order.mode for order, _ in self.mode_selectors.get(kind, ()))
-        return {self.mode(kind), *(selected if self.has_actuator(kind) else ())}
-
-    def mode(self, kind: str, target: str | None = None, selected: SelectedMode | None = None) -> Mode:
-        """An action that has no actuator is a shadow, but at a site that is unset it waits instead.
-        `selected` is the target's `selected_mode`."""
+    def mode(self, kind: str, target: str | None = None) -> Mode:
+        """An action that has no actuator is a shadow, but at a site that is unset it waits instead."""
         if not (self.actuator_for(kind, target) if target else self.has_actuator(kind)):
             site = self.sites.get(self.site_of(target)) if target else None
             if site is None or site.is_set or kind in self.named_actuators:
                 return "shadow"
-        order = selected or self.modes.get(kind)
-        return order.mode if order else "live"
+        return self.modes[kind].mode if kind in self.modes else "live"
+
+    def needs_approval(self, kind: str, target: str) -> bool:
+        return kind in self.modes and self.mode(kind, target) == "approve"
 
     def has_actuator(self, kind: str, target: str | None = None) -> bool:
         """With no target, any site's counts."""
@@ -403,26 +368,7 @@ class Controls(msgspec.Struct):
             self.ended_vetoes.pop(name, None)
 
     def set_mode(self, order: SetMode, position: int) -> None:
-        """All of a kind's orders are one switch, since a late one would override any that it overlaps."""
-        if order.select:
-            others = [
-                pair for pair in self.mode_selectors.get(order.kind, ()) if pair[0].select != order.select
-            ]
-            if len(others) >= MODE_SELECTORS_MAX:
-                raise InvalidInput(
-                    f"{order.kind} has {MODE_SELECTORS_MAX} selectors, which is the limit. An order with none"
-                    " drops them all, and one like 'rack=~r1|r2' covers several racks"
-                )
-            self.mode_selectors[order.kind] = (order, position), *others
-        else:
-            self.modes[order.kind] = order
-            self.mode_selectors.pop(order.kind, None)
-        self.set_at[mode_name(order.kind)] = position
-
-    def mode_orders(self, kind: str) -> list[SetMode]:
-        """Lists those that stand, the newest first."""
-        whole = [self.modes[kind]] if kind in self.modes else []
-        return [order for order, _ in self.mode_selectors.get(kind, ())] + whole
+        self.modes[order.kind], self.set_at[mode_name(order.kind)] = order, position
 
     def prefix_of(self, name: str) -> int:
         """The earliest prefix that shows a switch as it now stands."""
@@ -477,13 +423,15 @@ class Controls(msgspec.Struct):
 
     def _lifts_any(self, order: Stop | Hold | SetMode) -> bool:
         if isinstance(order, SetMode):
-            return any(_FREEDOM[order.mode] > _FREEDOM[old.mode] for old in self.mode_orders(order.kind))
+            old = self.modes.get(order.kind)
+            return old is not None and _FREEDOM[order.mode] > _FREEDOM[old.mode]
         return bool(self._restraints(order))
 
     def _restraints(self, order: Stop | Hold | SetMode) -> Sequence[Switch]:
         """Lists the orders in force on the same switch that hold the agent back."""
         if isinstance(order, SetMode):
-            return [old for old in self.mode_orders(order.kind) if old.mode != "live"]
+            old = self.modes.get(order.kind)
+            return [old] if old and old.mode != "live" else []
         if isinstance(order, Stop):
             return self._meant_by(order, self.stops)
         if order.held:

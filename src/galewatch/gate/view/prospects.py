@@ -3,13 +3,10 @@
 import math
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.decider.effects import OTHER_CAUSE, hold_on_other_undo
-from galewatch.gate.decider.modes import LabelledModes
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.state.incidents import Member
@@ -39,14 +36,9 @@ def explain(view: GateView, target: str, portrait: Portrait, hosts: Sequence[Por
     controls = view.memory.controls
     coverage = Coverage(controls, lambda of, name: labels.get((of, name)), view.incidents.incidents_of)
     needs = [need for need in view.kinds.needs_on_all([(portrait.of, target)]) if need.kind in portrait.needs]
-    prospects = {need: _taken(view, need) or _awaited(view, need, portrait, coverage) for need in needs}
-    modes = LabelledModes(view.standings.states, view.kinds, controls, portrait.labels)
     return Explanation(
         portrait,
-        {
-            need.kind: replace(prospect, mode="shadow" if modes.is_shadow(need) else modes.mode(need))
-            for need, prospect in prospects.items()
-        },
+        {need.kind: _taken(view, need) or _awaited(view, need, portrait, coverage) for need in needs},
         [
             controls.with_prefix(hold)
             for hold in controls.all_holds
@@ -104,9 +96,9 @@ def _on_its_ladder(view: GateView, need: Need, standing: Standing) -> Prospect |
     if not earlier or kind in standing.admitted:
         return None
     for one in outcome_checks:
-        if one.kind in earlier and (halt := view.standings.halt(state, one)):
+        if one.kind in earlier and not one.shadow and (halt := view.standings.halt(state, one)):
             return Prospect("waiting", f"its ladder has halted, since {halt}")
-        if one.kind in earlier and one.outcome == "unknown":
+        if one.kind in earlier and one.outcome == "unknown" and not one.shadow:
             return Prospect("waiting", f"its ladder has halted, since the outcome of {one.kind} is unknown")
     return Prospect("waiting", f"it is taken only once {earlier[0]} has not helped")
 

@@ -15,7 +15,6 @@ from galewatch.gate.decider.standings import Standings
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
-from galewatch.gate.report import EPISODES_PATH, episode_lines
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incidents import IncidentState
@@ -33,7 +32,6 @@ from galewatch.policy.world import Need, Needs
 
 _decode_heading = msgspec.json.Decoder(Heading).decode
 _decode_orders = msgspec.msgpack.Decoder(dict[int, bytes]).decode
-_decode_episodes = msgspec.msgpack.Decoder(dict[tuple[str, str], list[bytes]]).decode
 
 
 class _Memory(msgspec.Struct):
@@ -138,8 +136,6 @@ class GateView:
         output.judged += rows.judged
         if orders := rows.put.get(ROWS_PATH):
             output.orders += _decode_orders(orders).values()
-        if episodes := rows.put.get(EPISODES_PATH):
-            output.episodes += episode_lines(_decode_episodes(episodes))
         if rows.decisions:  # A step's decisions have consecutive numbers, and one time.
             first = _decode_heading(rows.decisions[0])
             numbered = enumerate(rows.decisions, first.number)

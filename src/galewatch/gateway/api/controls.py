@@ -134,8 +134,6 @@ class ModeOrder(SwitchOrder):
     kind: KindName
     mode: records.Mode
     expires_s: Annotated[float, Meta(ge=1, le=APPROVAL_S_MAX)] = 900
-    select: Select | None = None
-    """Only for the targets whose labels match. Without it, the order replaces all of the kind's selectors."""
 
 
 class Resolution(Reasoned):
@@ -161,33 +159,12 @@ class SettingView(msgspec.Struct):
     reason: str = ""
 
 
-class SelectorMode(msgspec.Struct):
-    select: tuple[str, ...]
-    mode: records.Mode
-    expires_s: float | None
-    author: str
-
-
 class KindMode(msgspec.Struct, omit_defaults=True):
     mode: records.Mode
     expires_s: float | None
     author: str | None
     lacks: str | None = None
     """The setting of its actuator, if that is unset. The kind is then in shadow mode."""
-    selectors: list[SelectorMode] = []
-    """The newest first. A target has the mode of the first that it matches, or else the kind's own."""
-
-
-class ModeSet(KindMode):
-    """The mode that the order gave. With a selector, it says how many targets that covers now."""
-
-    select: tuple[str, ...] | None = None
-    covers: int | None = None
-    note: str | None = None
-
-
-def _approval_s(order: records.SetMode) -> float | None:
-    return order.expires_s if order.mode == "approve" else None
 
 
 def _lacking(controls: Controls, kind: str) -> str | None:
@@ -213,13 +190,7 @@ class ControlsView(msgspec.Struct):
         for kind in known.policy.actions:
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
-            selectors = [
-                SelectorMode(given.select, given.mode, _approval_s(given), given.author)
-                for given in controls.mode_orders(kind)
-                if given.select
-            ]
-            author = order.author if order else None
-            modes[kind] = KindMode(mode, expires_s, author, _lacking(controls, kind), selectors)
+            modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stops = controls.shown_stops()
         holds = [HoldView.show(controls.with_prefix(hold)) for hold in controls.all_holds]
         source = controls.sources.get("")
@@ -318,20 +289,21 @@ async def post_hold(request: web.Request) -> web.Response:
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
     if_any: dict[str, object] = {"select": order.select, "incident": order.incident}
     if_any |= {"expires": answer.expires, "cut_short": answer.cut_short}
-    reach = await _reach_of(request, order.of, order.select) if held and order.select else {}
+    reach = await _reach_of(replace(order, scope=scope_of(request)), request.app[BACKEND])
     return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
 
 
-async def _reach_of(request: web.Request, of: Target, select: tuple[str, ...]) -> dict[str, Any]:
-    """Targets may arrive later, but a selector that matches nothing is more often misspelt."""
-    backend = request.app[BACKEND]
+async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
+    """Targets may be held before they arrive, but a selector that matches nothing is more often misspelt."""
+    if not (order.held and order.select):
+        return {}
     try:
         async with asyncio.timeout(MATCHING_PATIENCE_S):
-            selector = Selector(await backend.head_index(), of, select, scope_of(request))
+            selector = Selector(await backend.head_index(), order.of, order.select, order.scope)
             count = await backend.gates.ask_any(COUNT_MATCHES, selector)
-    except (Unavailable, TimeoutError):  # The order is in force, so its answer must not be an error.
-        return {"note": f"no gate said in time whether any {of} matches"}
-    return {"covers": count} if count else {"covers": 0, "note": f"no {of} matches now"}
+    except (Unavailable, TimeoutError):  # The hold is in force, so its answer must not be an error.
+        return {"note": f"no gate said in time whether any {order.of} matches"}
+    return {"covers": count} if count else {"covers": 0, "note": f"no {order.of} matches now"}
 
 
 async def _likely_type(target: str, backend: Backend) -> Target:
@@ -346,17 +318,15 @@ async def _likely_type(target: str, backend: Backend) -> Target:
 async def post_mode(request: web.Request) -> web.Response:
     given = await read_order(request, ModeOrder)
     signed = signature(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
-    select = canonical(as_typed(given.select, "select")) if given.select else None
-    order = records.SetMode(given.kind, given.mode, given.expires_s, select, **signed)
+    order = records.SetMode(given.kind, given.mode, given.expires_s, **signed)
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
-    known = await settings_at_head(request.app[BACKEND])
-    newest = next(iter(known.controls.mode_orders(given.kind)), None)
-    if order.prefix is None or newest is None or replace(newest, key=order.key) != order:
+    controls = (await settings_at_head(request.app[BACKEND])).controls
+    in_force = controls.modes.get(given.kind)
+    if order.prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
-    lacks, action = _lacking(known.controls, given.kind), known.policy.actions.get(given.kind)
-    order = replace(order, mode="shadow") if lacks else order
-    reach = await _reach_of(request, action.target, select) if select and action else {}
-    return json_response(ModeSet(order.mode, _approval_s(order), order.author, lacks, select=select, **reach))
+    lacks = _lacking(controls, given.kind)
+    mode = "shadow" if lacks else given.mode
+    return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author, lacks))
 
 
 # One action

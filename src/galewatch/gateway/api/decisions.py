@@ -203,8 +203,6 @@ class ActionState(msgspec.Struct):
     """Where its latest claim was granted."""
     outcome: Judgement | None = None
     """Whether it helped, once that has been judged."""
-    approved_by: str = ""
-    """The person who approved it, if one did. `GET /v1/orders` has the time and the reason."""
 
 
 async def read_action(backend: Backend, action: str, index: int = 0) -> ActionState:

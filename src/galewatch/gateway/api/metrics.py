@@ -162,7 +162,6 @@ def _of_requests(counts: siblings.Counts) -> Metric:
 
 
 def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
-    yield _labelled("build_info", "The release that this machine runs.", "version", {status.release: 1})
     yield _gauge("ready", "Whether this machine has caught up, and holds all the history.", status.ready)
     yield _gauge("leader", "Whether this machine leads the log.", status.leader == status.node)
     yield _gauge("term", "The log's term, which rises with each election.", status.term)

@@ -20,7 +20,6 @@ from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.records import Role
-from galewatch.gate.report import TrustReport
 from galewatch.gate.state.incident_views import IncidentView
 from galewatch.gate.view.listings import Listing
 from galewatch.gateway.api import (
@@ -169,11 +168,6 @@ OPERATIONS = {
         of=("string", "host, tenant or service, if the id is not enough."),
     ),
     "GET /v1/outcomes": _read("How often each kind of action ran and helped", decisions.Tallies),
-    "GET /v1/report": _read(
-        "What the agent did and would have done, for each kind",
-        TrustReport,
-        since=("string", "Only from then on: a Unix time, a duration like 7d, or an RFC 3339 time."),
-    ),
     "GET /v1/samples": _read(
         "A target's samples, going back from the newest",
         samples.Lines,
@@ -220,7 +214,7 @@ OPERATIONS = {
     "POST /v1/hold": _order("Keep actions off a target, or all that match", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold or a veto that was placed by `prefix`", controls.ReleaseOrder),
     "POST /v1/mode": _order(
-        "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.ModeSet
+        "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
     ),
     "POST /v1/actions": _order("Take an action yourself", decisions.OwnAction, Decision),
     "POST /v1/actions/{id}/approve": _order(

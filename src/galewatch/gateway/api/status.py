@@ -26,7 +26,6 @@ from galewatch.gateway.http.http import BACKEND, authorize, check_tokens_if_able
 from galewatch.log.entries import LogStatus
 from galewatch.replica import api as replica_api
 from galewatch.trouble import Trouble
-from galewatch.wire.gate_parts import installed_release
 
 T = TypeVar("T")
 
@@ -34,8 +33,6 @@ PATIENCE_S = 1.0
 ARCHIVE_PATIENCE_S = 0.6
 """For the linearizable read. It is short, since a machine that has just lost its quorum must still answer."""
 _POLL_S = 0.01
-RELEASE = installed_release()
-"""It is read as the process starts, since another may be installed while this one runs."""
 
 routes = web.RouteTableDef()
 
@@ -73,8 +70,6 @@ class Status(msgspec.Struct):
     replicas: replica_api.WorkerStatus | None
     sites: dict[str, State] = {}
     """The named ones, as far as this machine last heard. Only for a token that may read."""
-    release: str = ""
-    """Of Galewatch, as this machine runs it."""
 
 
 async def read_status(backend: Backend, may_read: bool = False) -> Status:
@@ -139,7 +134,6 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         gate=gate,
         replicas=replicas,
         sites=_site_states(backend) if may_read and controls else {},
-        release=RELEASE,
     )
 
 

@@ -95,8 +95,7 @@ async def last_actions(
 
 
 async def _state(backend: Backend, index: int, need: api.Filter, prospect: api.Prospect) -> dict[str, object]:
-    last = await _latest(backend, index, need, 1) if prospect.decided_from else ()
-    return as_decided(prospect, *last) | {"mode": prospect.mode}
+    return as_decided(prospect, *await _latest(backend, index, need, 1) if prospect.decided_from else ())
 
 
 def as_decided(prospect: api.Prospect, last: Decision | None = None) -> dict[str, object]:

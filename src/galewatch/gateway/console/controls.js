@@ -39,39 +39,24 @@ function ModeFields({ mode, expires_s }) {
     </select></label>
     ${chosen === "approve" && html`<label>Minutes that an approval may take
       <input name="minutes" type="number" step="any" min="0.02" required defaultValue=${(expires_s ?? 900) / 60} />
-    </label>`}
-    <label>Only where the labels match, one matcher to a line
-      <textarea name="select" rows="2" placeholder="rack=r1" autocapitalize="off" spellcheck="false"></textarea>
-    </label>
-    <p class="quiet">With none, it holds everywhere, and replaces all selectors.</p>`;
+    </label>`}`;
 }
 
-const described = ({ mode, expires_s }) => MODES[mode] + (expires_s ? `, for ${span(expires_s)}` : "");
-const matchersIn = (text) => text.split("\n").map((line) => line.trim()).filter(Boolean);
-
-function ModeRow({ kind, mode, expires_s, author, lacks, selectors = [] }) {
+function ModeRow({ kind, mode, expires_s, author, lacks }) {
   const { may, order, overview } = useShared();
   const change = () => order({
-    title: `Change the mode of ${kind}?`,
+    title: `Change the mode of ${kind}, fleet-wide?`,
     path: "/v1/mode",
     body: { kind, prefix: overview.head },
     fields: html`<${ModeFields} mode=${mode} expires_s=${expires_s} />`,
-    read: (values) => ({
-      mode: values.mode,
-      ...(values.minutes && { expires_s: values.minutes * 60 }),
-      ...(values.select.trim() && { select: matchersIn(values.select) }),
-    }),
-    shortfall: (answer) => (answer.lacks ? `It was taken, but ${kind} stays in shadow until the setting ${answer.lacks} is set.`
-      : answer.note && `It was taken, but ${answer.note}.`),
+    read: (values) => ({ mode: values.mode, ...(values.minutes && { expires_s: values.minutes * 60 }) }),
+    shortfall: (answer) => answer.lacks && `It was taken, but ${kind} stays in shadow until the setting ${answer.lacks} is set.`,
   });
   return html`<${Row} to=${href("decisions", { kind })} title=${html`<strong>${kind}</strong>`}
-    note=${joined(described({ mode, expires_s }), lacks && `${lacks} is not set`, author && `set by ${author}`)}>
+    note=${joined(MODES[mode] + (expires_s ? `, for ${span(expires_s)}` : ""), lacks && `${lacks} is not set`, author && `set by ${author}`)}>
     <${Badge} state=${mode} />
     ${may("operate") && html`<button aria-label="Change the mode of ${kind}" onClick=${change}>Change…</button>`}
-  <//>
-  ${selectors.map((its) => html`<${Row} title=${`${kind} for ${its.select.join(", ")}`} note=${joined(described(its), `set by ${its.author}`)}>
-    <${Badge} state=${its.mode} />
-  <//>`)}`;
+  <//>`;
 }
 
 export function Controls({ query }) {

@@ -5,7 +5,7 @@ import { actionPath } from "./api.js";
 import { Card, Empty, Heading, Loaded } from "./parts.js";
 import { Plot } from "./plot.js";
 import { usePoll } from "./poll.js";
-import { href, targetHref } from "./route.js";
+import { targetHref } from "./route.js";
 import { html } from "./ui.js";
 import { Votes } from "./votes.js";
 import { Answers } from "./waiting.js";
@@ -40,7 +40,6 @@ function Summary({ decision, action }) {
       <div class="grow">
         ${pairs(action?.params) && note(pairs(action.params))}
         <p>${decision.by}: ${decision.reason}</p>
-        ${action?.approved_by && html`<p><a href=${href("orders", { target: action.target, since: "3650d" })}>Approved by ${action.approved_by}</a></p>`}
         ${action?.abort && !action.finished && note(`To be aborted: ${action.abort}`)}
         ${action?.note && note(`${action.state === "cancelled" ? "It never ran" : "The action"}: ${action.note}`)}
         ${action?.state === "pending" && action.approve_by && note(expiry(action.approve_by))}

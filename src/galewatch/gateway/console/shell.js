@@ -12,7 +12,6 @@ import { LIST_VIEWS, Page, Rack } from "./lists.js";
 import { Orders } from "./orders.js";
 import { Empty, PAGE_ROWS } from "./parts.js";
 import { usePoll } from "./poll.js";
-import { Report } from "./report.js";
 import { href, offsetOf, useRoute } from "./route.js";
 import { Results, Search } from "./search.js";
 import { Target } from "./target.js";
@@ -22,11 +21,11 @@ import { number } from "./words.js";
 
 const POLL_MS = 1000;
 const OVERVIEW_ROWS_MAX = 100000;
-const TABS = { "": "Now", decisions: "Decisions", report: "Report", controls: "Controls", orders: "Orders", cluster: "Cluster" };
+const TABS = { "": "Now", decisions: "Decisions", controls: "Controls", orders: "Orders", cluster: "Cluster" };
 const VIEWS = new Map(Object.entries({
   "": Home, decisions: Decisions, controls: Controls, cluster: Cluster, decision: Decision, search: Results,
   host: Target, service: Target, tenant: Target, target: Target, rack: Rack, page: Page,
-  incident: Incident, incidents: Incidents, orders: Orders, report: Report, ...LIST_VIEWS,
+  incident: Incident, incidents: Incidents, orders: Orders, ...LIST_VIEWS,
 }));
 
 // `known` outlasts a failed poll. Without a quorum there is a status but no overview, and a stop must stay in view

@@ -49,8 +49,9 @@ const Labels = ({ of, labels }) => html`<p id="labels">${Object.entries(labels).
   name === PARENTS[of] ? html`<a class="label" href=${targetHref(name, value)}>${name}=${value}</a>` : html`<span class="label">${name}=${value}</span>`)}</p>`;
 
 function Prospects({ actions }) {
-  const row = ([kind, { state, rule, reason, mode }]) => {
-    const decision = /\(decision (\d+)\)$/.exec(reason)?.[1];
+  const { modes } = useShared().overview.controls;
+  const row = ([kind, { state, rule, reason }]) => {
+    const decision = /\(decision (\d+)\)$/.exec(reason)?.[1], mode = modes[kind]?.mode ?? "live";
     return html`<${Row} key=${kind} to=${decision && `#${decision}`} note=${rule ? `${rule}: ${reason}` : reason}
       title=${html`<strong>${kind}</strong> ${mode !== "live" && html`<span class="quiet">in ${mode} mode</span>`}`}><${Badge} state=${state} /><//>`;
   };

@@ -9,7 +9,6 @@ from galewatch_lab.check.api import Proposal, Report, machine_of
 from galewatch_lab.check.checks.live import DECIDE_S
 from galewatch_lab.check.checks.paged import PAGE_S
 from galewatch_lab.check.checks.votes import CALL_AGE_S_MAX
-from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.history import History
 from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
@@ -164,10 +163,9 @@ def pages_for_misses(log: Log, needs: list[Need]) -> Iterator[OwedPage]:
         if not need.excuse:
             continue
         due = log.time_at(need.position) + BLOCKED_PAGES_AFTER_S
-        kind = log.edits.policy_at(need.position).actions[need.kind]
-        meanwhile = log.orders.during(need.position, log.first_at(due))
+        is_rollback = log.edits.policy_at(need.position).actions[need.kind].reverts_deploy_within_s
         is_shadow = any(
-            each.mode(need.kind, Subject(kind.target, need.target)) == "shadow" for each in meanwhile
+            c.mode(need.kind) == "shadow" for c in log.orders.during(need.position, log.first_at(due))
         )
-        if need.ended - due >= PAGE_S and not is_shadow and not kind.reverts_deploy_within_s:
+        if need.ended - due >= PAGE_S and not is_shadow and not is_rollback:
             yield OwedPage(Check.MISS_PAGES, due, [{word, need.kind} for word in ("escalated", "dismissed")])

@@ -48,7 +48,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             forbids = partial(
                 Controls.forbids, kind=action.kind, subject=subject, host=host, by_operator=by_operator
             )
-            _check_claim(log, action, subject, forbids, since, claim, findings)
+            _check_claim(log, action, forbids, since, claim, findings)
             _check_not_cancelled(log, history, call, claim, findings)
             if (
                 call.attempt == 1
@@ -136,7 +136,7 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
                 and (view.stops is None or controls.stops == {stop.author for stop in view.stops})
                 and {hold for hold in controls.holds if hold.kind is None}
                 == {switch_of(hold) for hold in view.holds if hold.kind is None}
-                and all(controls.mode(kind, None) == shown.mode for kind, shown in view.modes.items())
+                and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())
             )
 
         known = history.head_before(read.invoked)
@@ -150,7 +150,6 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
 def _check_claim(
     log: Log,
     action: Action,
-    subject: Subject,
     forbids: Callable[[Controls], str | None],
     since: int,
     claim: int,
@@ -165,7 +164,7 @@ def _check_claim(
     )
     findings.expect(
         Check.SHADOW,
-        all(controls.mode(action.kind, subject) != "shadow" for controls in meanwhile),
+        all(controls.mode(action.kind) != "shadow" for controls in meanwhile),
         lambda: f"{action} was claimed at {claim} and sent, though it was unclaimed in shadow mode",
     )
 

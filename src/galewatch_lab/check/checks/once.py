@@ -118,7 +118,7 @@ def _check_states(
 def _rehearsed(log: Log, history: History, id_: str) -> bool:
     """Whether any kind was in shadow mode at its commit. The replay judges whether the right one was."""
     controls = log.orders.at(history.acts[id_][0].position if id_ in history.acts else 0)
-    return controls.modes.has_a_shadow
+    return "shadow" in map(controls.mode, controls.modes)
 
 
 def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]], findings: Findings) -> None:

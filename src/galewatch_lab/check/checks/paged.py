@@ -10,8 +10,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from msgspec.structs import replace
-
 from galewatch_lab.check.api import Decision
 from galewatch_lab.check.policy import Kind
 from galewatch_lab.check.promises import Check, Findings, OwedPage
@@ -148,7 +146,7 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
     for controls in log.orders.during(first, log.head):
         policy = log.edits.policy_at(position := max(first, controls.position))
         for kind in policy.actions.keys() - policy.signals.keys() - policy.conditions.keys():
-            if controls.modes.of_any_target(kind) == {"shadow"}:
+            if controls.mode(kind) == "shadow":
                 in_shadow.add(kind)
             else:
                 real_from.setdefault(kind, log.time_at(position) - LOG_TIME_ERROR_S - record.clock_error_s)
@@ -160,15 +158,14 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
 
 
 def _may_be_in_shadow(log: Log, decision: Decision, shadowed: set[tuple[str, str | None]]) -> bool:
-    """A step that follows a shadow is one too, and so is the undo of a shadow.
+    """The undo of a shadow is one too.
 
     `shadowed` has the kind and target of each earlier action that may have been a shadow.
     """
     policy, name = log.edits.policy_at(decision.position), decision.kind or ""
     undone = policy.actions[name].undoes if name in policy.actions else None
-    earlier = *policy.steps_before(name), *filter(None, [undone])
-    names = name, *(each for each in earlier if (each, decision.about) in shadowed)
-    return any(log.orders.mode_at(replace(decision, kind=each)) == "shadow" for each in names)
+    names = [name, undone] if undone and (undone, decision.about) in shadowed else [name]
+    return any(log.orders.at(decision.position).mode(each) == "shadow" for each in names)
 
 
 def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
@@ -211,7 +208,7 @@ def _for_actions(
             unknown[read.id] = min(read.returned, unknown.get(read.id, inf))
     for id_, (decision, action) in history.acts.items():
         view = history.states.get(id_)
-        waits = log.orders.mode_at(decision) == "approve"
+        waits = log.orders.at(decision.position).mode(action.kind) == "approve"
         is_owed = waits and decision.number not in history.requests and view and view.state != "shadow"
         if is_owed and not _is_over_before_its_page(log, history, id_, raised_at.get(id_, [])):
             yield OwedPage(Check.APPROVAL_PAGES, history.first_seen[decision.number], [{"approve", id_}])

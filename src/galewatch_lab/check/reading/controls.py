@@ -6,18 +6,17 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
 
 from galewatch_lab.check.api import (
-    Action,
     Approve,
     Change,
     Claim,
     Configure,
-    Decision,
     Given,
     Hold,
     IncidentOrder,
@@ -37,12 +36,11 @@ from galewatch_lab.check.api import (
 )
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.reading import clock_steps
-from galewatch_lab.check.reading.coverage import Coverage, Held, Selector, matching, services_in
+from galewatch_lab.check.reading.coverage import Coverage, Held, Selector, services_in
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents, Joining
-from galewatch_lab.check.reading.modes import Modes, Setting
 from galewatch_lab.check.reading.reach import Reach
-from galewatch_lab.check.record import DecisionsRead, Record
+from galewatch_lab.check.record import Record
 
 FRESH_S = 2.0
 AGENT = "agent"
@@ -91,10 +89,11 @@ class Controls:
     """What the selectors among them match."""
     confined: dict[Held, set[Subject]] = field(default_factory=dict)
     """For each host that only scoped holds cover: the services whose instances there they cover too."""
-    modes: Modes = field(default_factory=Modes)
+    modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
+    """For each kind, the order that set its mode, and that order's position."""
 
-    def mode(self, kind: str, subject: Subject | None) -> Mode:
-        return self.modes.of(kind, subject)
+    def mode(self, kind: str) -> Mode:
+        return self.modes[kind][1].mode if kind in self.modes else "live"
 
     def forbids(
         self, kind: str, subject: Subject, host: str | None = None, by_operator: bool = False
@@ -110,8 +109,7 @@ class Controls:
 
     def after(self, position: int, order: Hold | SetMode) -> "Controls":
         if isinstance(order, SetMode):
-            setting = Setting(position, order, is_automatic=order.author == AGENT)
-            return replace(self, position=position, modes=self.modes.after(setting))
+            return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
         target = {switch_of(order)}
         return replace(
             self, position=position, holds=self.holds | target if order.held else self.holds - target
@@ -145,14 +143,6 @@ def _restricts(in_force: Order) -> bool:
 def _keeps_mode(old: Order, new: Order) -> bool:
     """Another time for approvals lifts nothing."""
     return isinstance(old, SetMode) and isinstance(new, SetMode) and old.mode == new.mode
-
-
-def _commits(record: Record) -> list[tuple[int, Action]]:
-    read = (decision for each in record.all(DecisionsRead) for decision in each.decisions)
-    acts = {
-        each.number: (each.position, each.action) for each in read if each.outcome == "act" and each.action
-    }
-    return [acts[number] for number in sorted(acts)]
 
 
 class Orders:
@@ -209,11 +199,9 @@ class Orders:
         keys: set[str] = set()
         generation = 0
         joinings = [(joining.position, joining) for joining in incidents.joinings]
-        entries: Iterable[tuple[int, Note | Joining | Action]] = notes
+        entries: Iterable[tuple[int, Note | Joining]] = notes
         if joinings:  # Members join as a round ends, before the order that ends it.
             entries = heapq.merge(joinings, entries, key=itemgetter(0))
-        if any(isinstance(note, SetMode) and note.select for _, note in notes):
-            entries = heapq.merge(entries, _commits(record), key=itemgetter(0))
         for position, note in entries:
             self._expire(position - 1)
             if isinstance(note, Change | Configure | Joining):
@@ -224,15 +212,13 @@ class Orders:
                 keys.add(note.key)
                 if not is_a_copy and self._is_allowed(position, note):
                     self._obey(position, note)
-            elif isinstance(note, Action):
-                self._pass_mode_on(position, note)
             elif isinstance(note, Refused):
                 keys.add(note.order.key)
             elif isinstance(note, Configure):
                 for kind in sorted(
                     edits.policy_at(position).actions.keys() - edits.policy_at(position - 1).actions
                 ):
-                    self._switch(position, SetMode(kind, "shadow", author=AGENT))
+                    self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation, self.generation_at = note.generation, position
                 self._stop_or_resume(position, Stop(True, author=AGENT))
@@ -252,24 +238,6 @@ class Orders:
         if moved := self._coverage.follow(position, joined):
             self._put_in_force(replace(self._controls[-1], position=position))
             self.unordered.append((position, moved))
-
-    def _pass_mode_on(self, position: int, action: Action) -> None:
-        policy, before = self._edits.policy_at(position), self._controls[-1]
-        if action.kind in policy.actions and (undo := policy.undo_of(action.kind)):
-            modes = before.modes.after_commit(action.kind, undo, self.subject_of(action, position))
-            if modes != before.modes:
-                self._controls.append(replace(before, position=position, modes=modes))
-
-    def subject_of(self, action: Action, decided_at: int) -> Subject:
-        kind = self._edits.policy_at(decided_at).actions.get(action.kind)
-        return Subject(kind.target if kind else "host", action.target)
-
-    def mode_of(self, action: Action, decided_at: int, position: int) -> Mode:
-        return self.at(position).mode(action.kind, self.subject_of(action, decided_at))
-
-    def mode_at(self, decision: Decision) -> Mode:
-        about = Action("", decision.kind or "", decision.about or "", {})
-        return self.mode_of(about, decision.position, decision.position)
 
     def _is_allowed(self, position: int, order: Given) -> bool:
         if order.scope is not None:
@@ -304,31 +272,25 @@ class Orders:
 
     def _awaiting_approval(self, order: IncidentOrder, position: int) -> list[str]:
         """Lists the members' actions that have awaited approval from the order's prefix until now."""
-        meanwhile = list(self.during(order.prefix, position))
+        if any(controls.mode(order.kind) != "approve" for controls in self.during(order.prefix, position)):
+            return []
         return [
             action.id
             for decided_at, action in self._reach.unfinished_actions(order, position)
-            if {each.mode(action.kind, self.subject_of(action, decided_at)) for each in meanwhile}
-            == {"approve"}
             if not (self.approval(action.id, decided_at, position) or self.is_claimed(action.id, position))
-            if self._time_at(position) <= self.approval_due(action, decided_at, position)
+            if self._time_at(position) <= self.approval_due(order.kind, decided_at, position)
         ]
 
-    def approval_due(self, action: Action, decided_at: int, position: int) -> float:
+    def approval_due(self, kind: str, decided_at: int, position: int) -> float:
         """Returns when an action's time for approval ends. No later order changes that while it waits."""
-        since, mode = self.wait_for_approval(action, decided_at, position)
+        since, mode = self.wait_for_approval(kind, decided_at, position)
         return self._time_at(since) + mode.expires_s
 
-    def wait_for_approval(self, action: Action, decided_at: int, position: int) -> tuple[int, SetMode]:
-        """Takes an action whose kind needs approval there. Returns where its wait began, and the order."""
-        subject, began = self.subject_of(action, decided_at), []
-        for controls in self.during(decided_at, position):
-            setting = controls.modes.setting(action.kind, subject)
-            if setting and setting.order.mode == "approve":
-                began.append((max(controls.position, decided_at), setting.order))
-            else:
-                began.clear()
-        return began[0]
+    def wait_for_approval(self, kind: str, decided_at: int, position: int) -> tuple[int, SetMode]:
+        """Takes a kind that needs approval there. Returns where an action's wait began, and the order."""
+        modes = [controls.modes.get(kind) for controls in self.during(decided_at, position)]
+        *_, (set_at, mode) = takewhile(lambda pair: pair[1].mode == "approve", filter(None, reversed(modes)))
+        return max(set_at, decided_at), mode
 
     def _expire(self, until: float) -> None:
         due = [hold for hold, position in self._expires_at.items() if position <= until]
@@ -377,16 +339,10 @@ class Orders:
         holds = [(switch, holder.scope) for switch in controls.holds for holder in self._holders[switch]]
         selectors = {switch._replace(scope=scope) for switch, scope in holds if isinstance(switch, Selector)}
         scopes = {services_in(scope) for _, scope in holds if scope is not None and self._aims_at_instances}
-        kinds, modes = self._edits.policy_at(controls.position).actions, controls.modes
-        selected = [
-            (each, matching(kinds[each.order.kind].target, each.order.select or ()))
-            for each in modes.selected
-            if each.order.kind in kinds
-        ]
-        covered = self._coverage.of(selectors | scopes | {its for _, its in selected}, controls.position)
-        now = (each._replace(covers=frozenset(self._coverage.matched_by(its))) for each, its in selected)
-        confined, modes = self._confined(holds) if scopes else {}, replace(modes, selected=tuple(now))
-        self._controls.append(replace(controls, covered=covered, confined=confined, modes=modes))
+        covered = self._coverage.of(selectors | scopes, controls.position)
+        self._controls.append(
+            replace(controls, covered=covered, confined=self._confined(holds) if scopes else {})
+        )
 
     def _confined(self, holds: list[tuple[Held | Selector, Scope | None]]) -> dict[Held, set[Subject]]:
         scopes: dict[Held, set[Scope | None]] = defaultdict(set)
@@ -465,8 +421,6 @@ class Orders:
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", logged.kind), logged.mode != "shadow", False
-                if logged.select and logged.kind not in self._edits.policy_at(position).actions:
-                    return
         before = self._in_force.get(switch)
         restrains = isinstance(order, Hold) or bool(
             before and _restricts(before.order) and not _keeps_mode(before.order, order)
@@ -490,7 +444,8 @@ class Orders:
             self.releases[position] = Release(logged.placed_by or logged.author, spares_others, is_scoped)
             if self._let_go(switch_of(logged), self._lifted_by(logged), position):
                 return
-        self._put_in_force(self._controls[-1].after(position, logged))
+        switched = order if isinstance(order, SetMode) else logged
+        self._put_in_force(self._controls[-1].after(position, switched))
         self._in_force[switch] = self.all[-1]
         if ends:
             del self._in_force[switch]

@@ -35,11 +35,6 @@ def services_in(scope: Scope) -> Selector:
     return Selector(_NO_KIND, "service", frozenset(), scope=scope)
 
 
-def matching(of: Target, matchers: Iterable[str]) -> Selector:
-    """Returns a selector that holds nothing, and only has `Coverage` follow the targets of a mode."""
-    return Selector(_NO_KIND, of, frozenset(matchers))
-
-
 def is_within(scope: Scope | None, labels: dict[str, str]) -> bool:
     return scope is None or any(matches(selector, labels) for selector in scope)
 

@@ -113,12 +113,12 @@ class History:
 
     def approval_late_s(self, log: Log, act: Decision, action: Action, position: int) -> float | None:
         """How long after its expiry this action was approved, up to there. None if it needs no approval."""
-        mode = log.orders.mode_of(action, act.position, position)
-        if mode != "approve" or self.operator_asked(act, position + 1):
+        controls = log.orders.at(position)
+        if controls.mode(action.kind) != "approve" or self.operator_asked(act, position + 1):
             return None
-        since, _ = log.orders.wait_for_approval(action, act.position, position)
+        since, _ = log.orders.wait_for_approval(action.kind, act.position, position)
         approved = log.orders.approval(action.id, since, position)
-        due = log.orders.approval_due(action, act.position, position)
+        due = log.orders.approval_due(action.kind, act.position, position)
         return inf if approved is None else log.time_at(approved) - due
 
     def awaits_approval(self, log: Log, act: Decision, action: Action, position: int) -> bool:

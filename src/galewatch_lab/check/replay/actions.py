@@ -138,17 +138,12 @@ class ActionChecks:
         undoes_nothing = bool(
             undone and subject in self._needs.rehearsed and self._world.pointless(remedy, subject)
         )
-        if decision.number in self._history.requests:
-            may_be_shadow = frozenset({controls.mode(kind, subject) == "shadow"})
-        else:
-            may_be_shadow = self._trials.shadow_answers(remedy, subject, controls)
         if not self._shadow and action.id in self._history.states:
             self._findings.expect(
                 Check.SHADOW,
-                self.is_rehearsal(action) in ({True} if undoes_nothing else may_be_shadow),
+                self.is_rehearsal(action) == (controls.mode(kind) == "shadow" or undoes_nothing),
                 lambda: (
-                    f"{decision.label} is {self._history.states[action.id].state}, "
-                    f"and its own mode is {controls.mode(kind, subject)}"
+                    f"{decision.label} is {self._history.states[action.id].state}, under {controls.modes}"
                 ),
             )
 
@@ -183,14 +178,15 @@ class ActionChecks:
         if (holder := ledger.holding[remedy].get(subject.id)) and not ledger.of[subject].unfinished:
             self._findings.expect(
                 Check.OTHER_CAUSE,
-                not holder.bypassed or self._log.orders.mode_at(decision) == "shadow",
+                not holder.bypassed or self._log.orders.at(self._position()).mode(remedy.kind) == "shadow",
                 lambda: f"{decision.label}: another kind's undo had returned the host to service",
             )
 
     def set_aside(self, decision: Decision, subject: Subject) -> None:
         """A rollback in shadow reads the service's past as if its earlier shadows had run."""
         kind = self._world.policy.actions.get(decision.kind or "")
-        follows_a_shadow = subject in self._needs.rehearsed and self._log.orders.mode_at(decision) == "shadow"
+        is_shadow = self._log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
+        follows_a_shadow = is_shadow and subject in self._needs.rehearsed
         if decision.rule == "unless" and not (follows_a_shadow and kind and kind.reverts_deploy_within_s):
             self._findings.expect(
                 Check.ONLY_LOOK_ALIKES,

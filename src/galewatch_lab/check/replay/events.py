@@ -192,8 +192,8 @@ class Events:
 
     def _owe_once(self, check: Check, since: float, *words: str) -> None:
         """Of a page that is about no one kind. None is required while any kind is in shadow."""
-        modes = map(self._reviews.controls.modes.of_any_target, self._world.policy.actions)
-        if words not in self._owed and not any("shadow" in each for each in modes):
+        modes = map(self._reviews.controls.mode, self._world.policy.actions)
+        if words not in self._owed and "shadow" not in modes:
             self._owed.add(words)
             self._needs.owed.append(OwedPage(check, since, [set(words)]))
 

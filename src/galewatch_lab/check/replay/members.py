@@ -57,13 +57,7 @@ def _kinds_for(world: World, host: Subject, controls: Controls, with_unlabelled:
 
     `with_unlabelled` adds each kind as a whole, since a series that names no item may fire too.
     """
-
-    def is_shadow(kind: str) -> bool:
-        """A step after a shadow counts only once a real one has been taken, and so may count."""
-        names = [kind, *(() if with_unlabelled else world.policy.steps_before(kind))]
-        return any(controls.mode(name, host) == "shadow" for name in names)
-
     whole = [Remedy(name) for name in world.policy.kinds_on("host") if with_unlabelled]
-    live = (remedy for remedy in [*world.remedies(host), *whole] if not is_shadow(remedy.kind))
+    live = (remedy for remedy in [*world.remedies(host), *whole] if controls.mode(remedy.kind) != "shadow")
     kinds = map(world.policy.kind_of, live)
     return [kind for kind in kinds if not kind.undoes and world.epoch.selects(kind.select, host)]

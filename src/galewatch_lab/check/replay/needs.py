@@ -136,7 +136,7 @@ class Needs:
     def _may_yield_to_shadows(self, decision: Decision, subject: Subject) -> bool:
         """Whether a need in shadow is blocked by a rule that counts other targets' shadow actions."""
         return (
-            self._log.orders.mode_at(decision) == "shadow"
+            self._log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
             and isinstance(self._world.policy.rules.get(decision.rule), Budget | Exclusive | Keep)
             and bool(self.rehearsed - {subject})
         )
@@ -202,7 +202,7 @@ class Needs:
             conflicts = list(self._conflicts(remedy, subject, time, controls)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
-            shadowed = True in self._trials.shadow_answers(remedy, subject, controls)
+            shadowed = controls.mode(name) == "shadow"
             if shadowed and not ((fresh and not case.yields_to_shadows) or case.right):
                 # An action that never ran may have blocked it, or may stand in its place.
                 case.declined_in_shadow = declined if right and not look_alike else None
@@ -250,7 +250,7 @@ class Needs:
             and kind.labels
             and kind.target == subject.type
             and world.epoch.fleet.knows(subject)
-            if not (kind.after or controls.forbids(name, subject) or controls.mode(name, subject) == "shadow")
+            if not (kind.after or controls.forbids(name, subject) or controls.mode(name) == "shadow")
             and world.epoch.selects(kind.select, subject)
             if world.evidence.fires_unlabelled(kind, subject)
             and not world.look_alike(name, subject, time, surely=False)
@@ -398,7 +398,7 @@ class Needs:
             )
             and Remedy(name) not in self._world.ledger.of[service].vetoed
             and not any(
-                controls.forbids(name, service) or controls.mode(name, service) == "shadow"
+                controls.forbids(name, service) or controls.mode(name) == "shadow"
                 for controls in self._log.orders.during(since, position)
             )
         ):

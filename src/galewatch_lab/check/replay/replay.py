@@ -413,7 +413,7 @@ class Replay:
             taken.remedy, taken.subject, log.orders.at(position - 1), taken.by_operator
         ) or not self._history.awaits_approval(log, decision, action, position - 1):
             return False
-        return self._agenda.time > log.orders.approval_due(action, decision.position, position - 1)
+        return self._agenda.time > log.orders.approval_due(action.kind, decision.position, position - 1)
 
     def _watch_rollback(self, taken: Taken, due: float) -> None:
         looked_from = self._log.first_at(due)

@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 
 from galewatch_lab.check.api import Approve, Outcome
 from galewatch_lab.check.evidence.conditions import State, Veil
-from galewatch_lab.check.evidence.instances import Answers, answers
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.policy import Kind, Remedy
 from galewatch_lab.check.promises import Check, Findings, OwedPage
@@ -329,7 +328,7 @@ class Trials:
             world.epoch.selects(kind.select, subject)
             and (policy.item_names(step) or not world.evidence.lacking(kind, subject, surely=False))
             for step, kind in policy.actions.items()
-            if kind.after == name and controls.mode(step, subject) != "shadow"
+            if kind.after == name and controls.mode(step) != "shadow"
         )
 
     # Retries
@@ -460,22 +459,6 @@ class Trials:
             del self._episode_ends[key]
             for trial in own:
                 self._drop(trial)
-
-    def shadow_answers(self, remedy: Remedy, subject: Subject, controls: Controls) -> Answers:
-        """Says whether the agent's action would be a shadow. Every step after a shadow is one.
-
-        An earlier step's mode does not count if the ladder has really got that far in this episode.
-        """
-        policy = self._world.policy
-        if controls.mode(remedy.kind, subject) == "shadow":
-            return answers(surely=True, maybe=True)
-        earlier = policy.steps_before(remedy.kind)
-        if not (
-            shadows := [at for at, step in enumerate(earlier) if controls.mode(step, subject) == "shadow"]
-        ):
-            return answers(surely=False, maybe=False)
-        real = self._steps(subject, policy.ladder_of(remedy.kind)[shadows[-1] :], remedy)
-        return answers(surely=not real, maybe=not all(one.is_step and not one.may_be_over for one in real))
 
     def _is_halted(self, trial: _Trial) -> bool:
         """Whether it, or every trial of some earlier step, was rejected or has lost its effect."""

@@ -502,10 +502,10 @@ class World:
             yield from self._other_actions(remedy.of_kind(undone), subject)
             for each in self._with_same_effect(remedy.of_kind(undone), subject):
                 yield from self._unless_it_is_over(each, subject, time)
-            modes = {controls.mode(each.kind, subject) for each in self._other_undos(remedy, subject)}
-            if controls.mode(remedy.kind, subject) == "live" and "approve" in modes:
+            modes = {controls.mode(each.kind) for each in self._other_undos(remedy, subject)}
+            if controls.mode(remedy.kind) == "live" and "approve" in modes:
                 yield Conflict("other_cause", None, "another action's undo needs approval")
-            if controls.mode(remedy.kind, subject) != "shadow" and "shadow" in modes:
+            if controls.mode(remedy.kind) != "shadow" and "shadow" in modes:
                 yield Conflict("other_cause", OtherCause(), "another action's undo is in shadow")
             if remedy.item and self.policy.has_one_effect(undone):
                 yield from self._other_items(remedy.of_kind(undone), subject)
@@ -601,16 +601,14 @@ class World:
         """A kind in shadow mode is no cause for a real undo, unless it is really in force."""
         for name in self.policy.rivals_of(undone):
             kind, holders = self.policy.actions[name], self.ledger.holders_of(name, subject.id)
-            is_rehearsed = controls.mode(name, subject) == "shadow" and not holders
-            earlier = {controls.mode(step, subject) for step in self.policy.steps_before(name)}
-            may_be_rehearsed = is_rehearsed or ("shadow" in earlier and not holders)
+            is_rehearsed = controls.mode(name) == "shadow" and not holders
             if any(each.by_operator for each in holders):
                 yield Conflict("other_cause", None, f"a person's {name} is in force")
             elif self.evidence.symptom_stands(kind, subject, surely=False) and (
-                not is_rehearsed or controls.mode(undo, subject) == "shadow"
+                not is_rehearsed or controls.mode(undo) == "shadow"
             ):
                 is_untold = not holders and self.evidence.lacking(kind, subject, surely=False)
-                binding = not may_be_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
+                binding = not is_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
 

@@ -8,7 +8,7 @@ from galewatch.gate.decider.aftermath.expiry import RETURN_AWAITED_S
 from galewatch.gate.decider.aftermath.outcome_checks import no_better
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import OTHER_CAUSE, came_back
-from galewatch.gate.decider.target_state import ActiveEffect, TargetState, Undone, heeded
+from galewatch.gate.decider.target_state import ActiveEffect, TargetState, Undone
 from galewatch.gate.need_status import QUIET
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
@@ -98,8 +98,7 @@ class Aftercare(Component):
         self, state: TargetState, kind: str, item: Item, effect: ActiveEffect | None
     ) -> bool:
         """Whether its outcome check pages for it. A step may be in force with no episode."""
-        real = heeded(state.outcome_checks, with_shadows=False)
-        if any(check.step and (check.kind, check.item) == (kind, item) for check in real):
+        if any(check.step and (check.kind, check.item) == (kind, item) for check in state.outcome_checks):
             return True
         is_judged = kind in self._summary.closely_judged and kind not in self._summary.steps
         return is_judged and (effect is None or effect.by == AGENT)

@@ -3,14 +3,14 @@
 A ladder's progress on a target is the outcome checks of its steps that the target still keeps. Each has a
 `LadderStep`, which ties it to an *episode* whatever the policy becomes. A kept outcome check stops its kind
 from being taken again, and may admit the next (`Standings.admits_a_step`). An episode ends by dropping its
-outcome checks. Shadows climb a ladder in the same way, but admit only shadows (`modes.py`).
+outcome checks.
 
 Invariant: while an episode's symptom lasts, a step is under way, settling or needed, or a person is paged.
 """
 
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.target_state import LadderStep, OutcomeCheck, heeded
+from galewatch.gate.decider.target_state import LadderStep, OutcomeCheck
 from galewatch.policy.items import WHOLE, Item, overlap
 from galewatch.policy.world import Need
 
@@ -34,7 +34,7 @@ class Ladders(Component):
         if step.after:
             return any(
                 check.step and check.kind == step.after and overlap(check.item, outcome_check.item)
-                for check in heeded(earlier, outcome_check.shadow)
+                for check in earlier
             )
         if self._cases[need].status.lasts_after(outcome_check.item, outcome_check.began):
             return True

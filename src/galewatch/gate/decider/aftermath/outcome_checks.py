@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN
 from galewatch.gate.decider.aftermath.ladders import Ladders
 from galewatch.gate.decider.context import Component, Context
-from galewatch.gate.decider.target_state import OutcomeCheck, heeded
+from galewatch.gate.decider.target_state import OutcomeCheck
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.actions import Judgement
 from galewatch.gate.state.page_keys import PageKey
@@ -90,9 +90,8 @@ class OutcomeChecks(Component):
             elif outcome_check.by_person or outcome_check.kind not in self._summary.closely_judged:
                 matters = False
             else:
-                later = heeded(outcome_checks[at + 1 :], outcome_check.shadow)
                 is_latest = (outcome_check.kind, outcome_check.item) not in [
-                    (check.kind, check.item) for check in later if check.outcome
+                    (check.kind, check.item) for check in outcome_checks[at + 1 :] if check.outcome
                 ]
                 matters = is_latest and self._page(outcome_check, target) is not None
             kept += [outcome_check] * matters

@@ -13,7 +13,7 @@ from galewatch.errors import Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.aftermath.ladders import Ladders
 from galewatch.gate.decider.context import Component, Context
-from galewatch.gate.decider.target_state import OutcomeCheck, Retried, TargetState, heeded
+from galewatch.gate.decider.target_state import OutcomeCheck, Retried, TargetState
 from galewatch.gate.state.actions import number_of
 from galewatch.packed_dict import items_in_use
 from galewatch.policy.items import overlap
@@ -127,8 +127,9 @@ class Retries(Component):
         return bool(real[-1].failure) or has_settled
 
     def _judged_at(self, kind: str, state: TargetState) -> int:
-        real = heeded(state.outcome_checks, with_shadows=False)
-        return max([state.settled_at, *(check.judged_at for check in real if check.kind == kind)])
+        return max(
+            [state.settled_at, *(check.judged_at for check in state.outcome_checks if check.kind == kind)]
+        )
 
     def _why_not(self, need: Need, state: TargetState) -> str:
         kind, target = need
