@@ -37,7 +37,9 @@ async def gateway():
     app[BACKEND].siblings.ups, app[INTAKE].gateways_here = Ups(), 2
     app[bodies.UPLOADS] = Transfers(1 << 20)
     app.add_routes(telemetry.routes)
-    with mock.patch.multiple(telemetry, authorize_sender=lambda _: 1, current_names=mock.AsyncMock()):
+    with mock.patch.multiple(
+        telemetry, authorize_sender=lambda _: 1, channel=str, current_names=mock.AsyncMock()
+    ):
         async with asyncio.timeout(60), TestClient(TestServer(app)) as client:
             yield client
 

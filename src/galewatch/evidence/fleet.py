@@ -22,6 +22,7 @@ SURVEY_EVERY_S_MAX, SURVEY_EVERY_S_MIN = 5.0, 0.25
 SURVEYS_PER_WAIT = 20
 """In the shortest wait of a policy that rests on them."""
 SLOT, SIGN = np.dtype("<i4"), np.dtype("<f8")
+HeldUp = dict[Target, dict[str, float]]
 
 
 class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -37,6 +38,8 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     """By `entry_at` of a condition that has `silent_for_s`, and a site."""
     is_late: bool = False
     """It is shared some rounds after it was taken. See `gate/dealer/surveys.py`."""
+    held_up: HeldUp = {}
+    """The dealer adds this: when each target's heartbeats were last kept out. See `gate/state/holdups.py`."""
 
 
 class PendingSurvey(msgspec.Struct, frozen=True):

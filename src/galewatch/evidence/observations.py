@@ -159,6 +159,10 @@ class Observations(Readings):
         self.deploys.review(self.time, position)
         self.histories.tidy(self.time)
 
+    def held_up(self, time: float) -> list[int]:
+        """As `FleetSurveyor.overdue_and_held_up`."""
+        return self._surveyor.overdue_and_held_up(self.tables, time)
+
     def _is_in_touch(self, series: int, since: float) -> bool:
         return self._surveyor.signs.is_in_touch(self.tables, series, since, self.time)
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.arrivals import Arrivals, is_small_fleet, silent_since
 from galewatch.evidence.conditions.signal_changes import silence_carried_on
@@ -16,7 +17,7 @@ from galewatch.evidence.stored.observed import COMMON
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.partitions import partitions_of
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.sites.names import UNNAMED, entry_at, split_entry
 from galewatch.policy.topology import Touched
 
@@ -68,7 +69,36 @@ class FleetSurveyor:
         return self._view.arrivals.get(entry_at(condition, site)) or Arrivals()
 
     def silent_since(self, condition: str, tables: Tables, time: float) -> Floats:
-        """By slot: a subject that was last heard no later than this fires. Each goes by its site's clock."""
+        """By slot: a subject that was last heard no later than this fires. None that is held up does."""
+        return np.where(
+            self._is_held_up(condition, tables, time), -math.inf, self._due(condition, tables, time)
+        )
+
+    def overdue_and_held_up(self, tables: Tables, time: float) -> list[int]:
+        """Returns the series that would fire, if Galewatch might not be keeping their heartbeats out."""
+        found = set[int]()
+        for name, table in tables.of_silence.items() if self._view.held_up else ():
+            slots = np.flatnonzero(self._is_held_up(name, tables, time) & (table.first != 0))
+            heard = table.rows["heard"][table.first[slots]]
+            slots = slots[(heard <= self._due(name, tables, time)[slots]) & (table.firing[slots] == 0)]
+            found.update(tables.world.series[tables.world.policy.conditions[name].signal][slots].tolist())
+        return sorted(found)
+
+    def _is_held_up(self, condition: str, tables: Tables, time: float) -> NDArray[np.bool_]:
+        """By slot. It stays so for a whole `silent_for_s`, in which a sender that is let in can catch up."""
+        world, table = tables.world, tables.of_silence[condition]
+        subject = world.policy.signals[world.policy.conditions[condition].signal].of
+        of: Target = "service" if subject == "instance" else subject
+        since, targets = time - table.rule.silent_for_s, world.targets[of]
+        is_held_up = np.zeros(world.catalog.subjects(of), np.bool_)
+        slots = (targets.get(name) for name, at in self._view.held_up.get(of, {}).items() if at > since)
+        is_held_up[[slot for slot in slots if slot is not None]] = True
+        if subject == "instance" and is_held_up.any():
+            is_held_up = is_held_up.take(world.catalog.instances["service"], mode="clip")
+        return lengthened(is_held_up, len(table.first), False)[: len(table.first)]
+
+    def _due(self, condition: str, tables: Tables, time: float) -> Floats:
+        """By slot: since when a subject must have been silent. Each goes by its site's clock."""
         sites, table = tables.world.topology.sites, tables.of_silence[condition]
         is_small = self._stands_alone and not sites.has_named and is_small_fleet(table)
         by_site = [

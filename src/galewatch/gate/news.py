@@ -50,6 +50,8 @@ class SilenceNews(msgspec.Struct, frozen=True):
     """The signal and subject of each series that would fire, if its sender were not catching up."""
     unheard: list[tuple[str, str]] = []
     """Likewise of each heartbeat that has not come since an edit changed what it is."""
+    held_up: list[tuple[str, str]] = []
+    """Likewise of each that is overdue, and that Galewatch itself may be keeping out."""
 
 
 class SiteHealth(NamedTuple):
@@ -183,4 +185,5 @@ def _merged_silence(parts: list[SilenceNews]) -> SilenceNews:
         two_clusters=first_doubts(chain.from_iterable(part.two_clusters for part in parts)),
         behind=sorted(set(chain.from_iterable(part.behind for part in parts))),
         unheard=sorted(set(chain.from_iterable(part.unheard for part in parts))),
+        held_up=sorted(set(chain.from_iterable(part.held_up for part in parts))),
     )

@@ -256,6 +256,16 @@ class Warn(Tagged, frozen=True):
     summary: str
 
 
+class Heartbeats(Tagged, frozen=True):
+    """From a gateway, under a policy with a `silent_for_s`. See `gateway/intake/holdups.py`."""
+
+    machine: str
+    came: dict[str, dict[Target, list[str]]]
+    """By channel: targets whose heartbeats have come by it."""
+    held_back: list[str]
+    """The channels whose requests it has just refused or delayed."""
+
+
 # From operators
 
 
@@ -542,7 +552,8 @@ class Refused(Order, frozen=True):
 
 Control = _Plain | Follow | SourceRead | SourcesRead | NewGeneration | Refused
 AnyOrder = GateOrder | Control
-Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | Grant | Revoke | AnyOrder
+_FromGateways = Warn | Heartbeats
+Record = Join | Report | Claim | Result | Steps | Reverted | Paged | _FromGateways | Grant | Revoke | AnyOrder
 
 
 _decoder: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)

@@ -134,6 +134,7 @@ async def serve(local_machine: LocalMachine) -> None:
         for job in garbage.keep_collecting(), backend.watch_unmatched(), backend.keep_current(), intake.run():
             tasks.create_task(job)
         tasks.create_task(_follow_fleets_size(backend, intake))
+        tasks.create_task(intake.holdups.run())
         if local_machine.number:
             await backend.until_ready()  # Until then, the others serve its share of the connections better.
             reporting = siblings.keep_reporting(lambda: meters.counts(intake.events_stored))

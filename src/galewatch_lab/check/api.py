@@ -403,12 +403,19 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
     recoveries: list[Recovery] = []
 
 
+class Heartbeats(msgspec.Struct, frozen=True, tag="heartbeats"):
+    machine: str
+    came: dict[str, dict[Literal["host", "service", "tenant"], list[str]]]
+    """By channel: targets whose heartbeats have come by it."""
+    held_back: list[str]
+
+
 Order = Stop | Hold | SetMode | Approve | Resolve
 SourceNote = Setting | Follow | SourceRead | SourcesRead
 _Edit = Configure | Change | SourceNote
 Given = Order | Retract | Request | Retry | IncidentOrder
 """All that a token with a scope may give."""
-Note = Given | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused
+Note = Given | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused | Heartbeats
 """The entries, other than events, that the checker reads."""
 
 

@@ -313,7 +313,15 @@ def test_a_flood_of_text_is_held_to_its_share_and_another_senders_text_is_not(ti
                 taken[sender] += size
     share = times * admission.TEXT_BYTES_PER_S * (600 + admission.TEXT_CREDIT_S)
     assert taken == {"flood": pytest.approx(share, rel=0.02), "other": 6000 * 1000}
-    assert "share of text" in core.refusal_unread("flood", 0, 599.9)
+    assert "share of text" in core.refusal_unread("flood", 0, 599.9, is_text=True)
+
+
+def test_a_sender_that_has_had_its_share_of_text_may_still_send_all_else():
+    core = Admission()
+    core.admit("collector", Cost(1, 10**8, 10**8), 0.0)
+    assert core.admit("collector", Cost(1, 1000, 1000), 1.0).refusal
+    assert not core.refusal_unread("collector", 1000, 1.0)
+    assert not core.admit("collector", Cost(20, 1000), 1.0).refusal
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -12,6 +12,7 @@ So no state can keep it from taking the policy that mends it. Lifting the stop w
 
 import contextlib
 from collections.abc import Sequence
+from functools import partial
 from typing import cast
 
 import msgspec
@@ -56,7 +57,9 @@ class Dealer:
         arbiter: PartLink[ArbiterCommand, ArbiterReply],
     ) -> None:
         self.state, self.clock, self.roster = state, state.clock, state.roster
-        self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
+        self._shards, self._arbiter = shards, arbiter
+        held_up = partial(state.holdups.survey, roster=state.roster, clock=state.clock)
+        self._editor = Editor(world, state.clock, shards, held_up)
         self._lasting = state_diff.ChangeTracker({"memory": state}, _UNMARKED, {})
         self._patches = Patches(state, self._editor, shards, arbiter, self._lasting)
         self._surveys = Surveys(state, self._editor, shards)
@@ -243,6 +246,8 @@ class Dealer:
                 self._change(record)
             case records.Refused(order=records.Change()):
                 self._patches.refuse(record, OrderAnswer(error=record.code, message=record.message))
+            case records.Heartbeats():
+                self.state.holdups.hear(record, self.world, float(self.clock.time))
             case records.Join():
                 self.roster.join(record, self.clock)
                 self._share_seats()

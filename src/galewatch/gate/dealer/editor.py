@@ -3,8 +3,10 @@
 It judges nothing. A dealer says which edits were accepted or, after an upgrade, the marks do.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from galewatch.evidence import fleet
 from galewatch.evidence.frames.samples import Samples
@@ -36,8 +38,14 @@ class Dealt:
 
 
 class Editor:
-    def __init__(self, world: World, clock: Clock, shards: ShardSet) -> None:
-        self.world, self._clock, self._shards = world, clock, shards
+    def __init__(
+        self,
+        world: World,
+        clock: Clock,
+        shards: ShardSet,
+        held_up: Callable[[World], fleet.HeldUp] = lambda _: {},
+    ) -> None:
+        self.world, self._clock, self._shards, self._held_up = world, clock, shards, held_up
         self.dealt = Dealt()
 
     def take_dealt(self) -> Dealt:
@@ -95,9 +103,13 @@ class Editor:
             replies.append(self._shards.ask(commands.SurveyFleet(awaited)))
             return replies[-1].surveys
 
-        self.dealt.survey = fleet.surveyed(ask_shards)
-        self._shards.tell(commands.ShareFleetView(self.dealt.survey))
+        self.share(fleet.surveyed(ask_shards))
         return replies[0].is_backed_up
+
+    def share(self, view: fleet.FleetView) -> None:
+        """Has the shards, and then the workers, go by their merged surveys."""
+        self.dealt.survey = replace(view, held_up=self._held_up(self.world))
+        self._shards.tell(commands.ShareFleetView(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:
         clock = self._clock

@@ -43,8 +43,8 @@ class Surveys:
             if view.awaited and not pending.has_signs:
                 self._ask(view.awaited)
             else:
-                state.survey, self._editor.dealt.survey = None, (view := replace(view, is_late=True))
-                self._shards.tell(commands.ShareFleetView(view))
+                state.survey = None
+                self._editor.share(replace(view, is_late=True))
 
     def settle(self) -> None:
         """Waits for the answers that are on their way, since a seal must have them."""

@@ -25,6 +25,11 @@ UNHEARD = (
     "{subject} has sent no {signal} since an edit changed that signal, so its silence leads to no action."
     " It may be dead, or may not send the new series. If it is left out on purpose, this page ends in a day"
 )
+HELD_UP = (
+    "{subject} has sent no {signal} in time, but Galewatch is refusing or delaying requests with its sender's"
+    " token, or the machine that took them is out of touch. So its silence leads to no action until they get"
+    " in. Give heartbeats a token of their own, and several machines to send to. If it is dead, act by hand"
+)
 UNDO_IN_DOUBT = (
     "The {kind} of {subject} waits, because its series come from two clusters. Name this one, as in"
     " `galewatch settings set match cluster=prod`. If this one has nothing more to send, run"

@@ -677,4 +677,5 @@ class Shard:
             unheard=sorted(
                 {subject_of(series, observations) for series in silence.unheard(observations.tables, time)}
             ),
+            held_up=sorted({subject_of(series, observations) for series in observations.held_up(time)}),
         )

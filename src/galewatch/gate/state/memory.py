@@ -10,6 +10,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Hold, Stop
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.holdups import Holdups
 from galewatch.gate.state.incidents import IncidentState
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
@@ -95,6 +96,7 @@ class Memory(msgspec.Struct):
     """The last upgrade was from 0.6.0 or earlier, whose frames tell no series apart by labels or scopes."""
     is_backed_up: bool = False
     """At the last survey, failing rollbacks waited for more turns than their ration had."""
+    holdups: Holdups = msgspec.field(default_factory=Holdups)
 
 
 class DealerState(msgspec.Struct):
@@ -111,6 +113,7 @@ class DealerState(msgspec.Struct):
     stop_seen_at: int = 0
     follows_unlabelled: bool = False
     is_backed_up: bool = False
+    holdups: Holdups = msgspec.field(default_factory=Holdups)
 
     @classmethod
     def taken_from(cls, memory: Memory) -> "DealerState":

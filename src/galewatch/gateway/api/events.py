@@ -31,6 +31,7 @@ from galewatch.gateway.http.http import (
     authorize,
     authorize_for_now,
     authorize_sender,
+    channel,
     check_tokens,
     current_names,
     head_of,
@@ -106,7 +107,8 @@ async def post_events(request: web.Request) -> web.Response:
             raise InvalidInput("the body holds no event")
         batch = FrameBatch(len(rows.series), producer, seq, digest)
         try:
-            stored = await intake.store_rows(sender, rows, batch, len(body), basis, turn)
+            with intake.holdups.storing(channel(request), sender, rows):
+                stored = await intake.store_rows(sender, rows, batch, len(body), basis, turn)
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if not (stored := await first_answer(basis)):
                 raise

@@ -24,6 +24,7 @@ from galewatch.gate.api import ClusterSettings
 from galewatch.gate.state.sites import Site, machines_for, share_a_store
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
+from galewatch.gateway.intake.holdups import QUERIES
 from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
@@ -229,11 +230,14 @@ class PromqlPoller:
             if not failure:
                 turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
             try:
-                await store(backend, self._intake, SENDER, collected)
+                await store(backend, self._intake, QUERIES, SENDER, collected)
                 return failure
             except Outdated:  # The setting of any other site does that too, so the answer is read again.
                 if asyncio.get_running_loop().time() > gives_up_at:
                     raise
+            except Unavailable as error:
+                self._intake.holdups.note_refusal(QUERIES, SENDER, str(error))
+                raise
             await backend.catch_up()
             if queries_of(backend, site).get(name) == query:
                 collected = await asyncio.to_thread(

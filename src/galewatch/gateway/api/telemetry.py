@@ -31,6 +31,7 @@ from galewatch.gateway.http.http import (
     RECONNECT,
     as_json_errors,
     authorize_sender,
+    channel,
     current_names,
 )
 from galewatch.gateway.intake.fast_clocks import warn_if_ahead
@@ -166,7 +167,7 @@ async def _take(
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
-    intake.check_room(sender)
+    intake.check_room(sender, is_text=request.path == "/v1/logs")
     began = time.monotonic()
     try:
         body, arrived_at = await read_body(request, limit), time.monotonic()
@@ -190,16 +191,18 @@ async def _take(
     if intake.gateways_here > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.local_machine.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
-    await store(backend, intake, sender, collected)
+    await store(backend, intake, channel(request), sender, collected)
     request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return collected
 
 
-async def store(backend: Backend, intake: Intake, sender: int, collected: Collected) -> None:
+async def store(backend: Backend, intake: Intake, way: str, sender: int, collected: Collected) -> None:
     if collected.series:
         with intake.room_for(sender, collected.size):
             rows = collected.rows(backend.names.index, backend.names.directory)
-            stored = await intake.store_rows(sender, rows, FrameBatch(len(collected.series)), collected.size)
+            with intake.holdups.storing(way, sender, rows):
+                batch = FrameBatch(len(collected.series))
+                stored = await intake.store_rows(sender, rows, batch, collected.size)
         collected.labelling.confirm(stored.first)
         await warn_if_ahead(backend, rows)
     for key, summary in collected.notices.items():

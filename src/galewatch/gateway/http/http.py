@@ -19,6 +19,7 @@ from galewatch.gate.records import Intent, Refused, Role, Scope
 from galewatch.gate.state.scopes import scope_in_words
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
+from galewatch.gateway.intake.holdups import channel_of
 from galewatch.gateway.intake.intake import Intake
 from galewatch.json_text import decode_written
 from galewatch.log.entries import Head
@@ -49,6 +50,10 @@ _CHECK_FOR_THEMSELVES = frozenset(
 _NEED_ONLY_THE_LOG = frozenset(
     {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/v1/ready", "/metrics"}
 )
+_ROUTES_OF_EVIDENCE = {
+    route: route for route in ("/v1/events", "/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts")
+} | {"/v1/series": "/v1/events"}
+"""Each with the route whose events wait for it."""
 _HEAD = web.RequestKey[Head | str]("head")
 _DIGEST = web.RequestKey("digest", str)
 _ROLE = web.RequestKey[Role]("role")
@@ -220,7 +225,24 @@ async def authorize_for_now(request: web.Request, role: Role) -> str:
 
 def authorize_sender(request: web.Request) -> int:
     """Who is sending evidence, as far as sharing out an overloaded gateway goes."""
-    return hash((authorize(request, "send"), request.remote, request.query.get("producer")))
+    return _sender(request, authorize(request, "send"))
+
+
+def _sender(request: web.Request, token: str) -> int:
+    return hash((token, request.remote, request.query.get("producer")))
+
+
+def channel(request: web.Request) -> str:
+    """Returns the way by which its evidence comes. See `intake/holdups.py`."""
+    return channel_of(grant_of(request).name, request.path)
+
+
+def _note_refusal(request: web.Request, error: Unavailable) -> None:
+    """Every 503 passes here. It goes by the tokens last read, since the log may be out of reach."""
+    route, token = _ROUTES_OF_EVIDENCE.get(request.path), _bearer(request)
+    if route and token and (grant := request.app[BACKEND].tokens.find(token_digest(token))):
+        sender = _sender(request, grant.name)
+        request.app[INTAKE].holdups.note_refusal(channel_of(grant.name, route), sender, str(error))
 
 
 @web.middleware
@@ -239,6 +261,7 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except Expired as error:
         return _error(410, "expired", str(error))
     except Unavailable as error:
+        _note_refusal(request, error)
         return _error(503, "unavailable", str(error), {"Retry-After": "1"})
     except web.HTTPError as error:
         headers = {"WWW-Authenticate": "Bearer"} if error.status == 401 else {}

@@ -83,16 +83,18 @@ class Admission:
         self._gateways, self._shards = gateways, min(max(1.0, series / SERIES_PER_SHARD), SHARDS_MAX)
         self.window.resize(series, gateways)
 
-    def refusal_unread(self, sender: Hashable, size: int, now: float) -> str | None:
+    def refusal_unread(self, sender: Hashable, size: int, now: float, is_text: bool = False) -> str | None:
         """Returns why a body of this size would be read or parsed in vain, if it would.
 
         A sender whose last request waited in vain needs only one more in the queue to keep its place.
+        One that has had its share of text may still send all else, so only a body that `is_text` is refused.
         """
         window, refusal = self.window, None
         held_bytes = self._held_bytes + size + HELD_BYTES_EACH
         is_stale = window.is_overloaded and window.lag_s(now) > STALE_S + WAIT_S_MAX
         is_backed_up = sender in self._passed_over and sender in self._queues
-        if not (is_stale or is_backed_up or held_bytes > HELD_BYTES_MAX or sender in self._text_paid_at):
+        owes_text = is_text and self._text_paid_at.get(sender, now) > now
+        if not (is_stale or is_backed_up or held_bytes > HELD_BYTES_MAX or owes_text):
             return None
         is_small = self._shares.is_small(sender, now)
         if held_bytes > HELD_BYTES_MAX + is_small * HELD_BYTES_RESERVED:
@@ -100,7 +102,7 @@ class Admission:
         elif is_backed_up or (is_stale and not is_small and not window.has_room(0, now)):
             refusal = OVERLOADED
             window.note_wait(now)
-        elif self._text_paid_at.get(sender, now) > now:
+        elif owes_text:
             refusal = TOO_MUCH_TEXT.format(self._text_bytes_per_s / 1e6)
         if refusal:
             self._shares.note_unread(sender)

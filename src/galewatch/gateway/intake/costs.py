@@ -67,6 +67,22 @@ class Estimate(NamedTuple):
     new_pods: NDArray[np.uint64]
 
 
+class _Labelled(msgspec.Struct, array_like=True, gc=False):
+    """The start of a `Detail`."""
+
+    row: int
+    text: msgspec.Raw = msgspec.Raw()
+    labels: msgspec.Raw = msgspec.Raw()
+
+
+_labelled = msgspec.msgpack.Decoder(list[_Labelled])
+
+
+def _label_bytes(rows: Rows) -> int:
+    """Of the details, which hold the labels of every event that is not in `Rows.label_table`."""
+    return sum(len(detail.labels) for detail in _labelled.decode(rows.encoded_details()))
+
+
 def service_without_version(rows: Rows, signals: Mapping[str, Signal]) -> str | None:
     """Returns the service of the first deploy notice that names no version, and so says nothing."""
 
@@ -102,10 +118,12 @@ class CostEstimator:
         if rows.details:
             named_bytes += len(msgspec.msgpack.encode(rows.details))
             statements, statements_s = self._time_statements(rows, signals, versions)
+        if (text_bytes := named_bytes - NAME_BYTES * len(rows.series)) > 0:
+            text_bytes -= _label_bytes(rows)
         cost = Cost(
             len(rows.series) + STATEMENT_WEIGHT * statements + NEW_POD_WEIGHT * len(new_pods),
             named_bytes + len(rows.label_table),
-            max(0, named_bytes - NAME_BYTES * len(rows.series)),
+            max(0, text_bytes),
             statements_s,
         )
         self._recent_work += (cost.work - self._recent_work) * _RECENT_WEIGHT

@@ -30,6 +30,7 @@ from galewatch.gateway.intake.admission import OVERLOADED, Admission, Ticket
 from galewatch.gateway.intake.costs import Cost, CostEstimator, cost_of_patch, service_without_version
 from galewatch.gateway.intake.crowding import Crowding
 from galewatch.gateway.intake.departures import Departures
+from galewatch.gateway.intake.holdups import Holdups
 from galewatch.gateway.intake.progress import FoldWatcher
 from galewatch.gateway.intake.serial_senders import SerialSenderDetector
 from galewatch.gateway.intake.window import STALE_S
@@ -105,7 +106,7 @@ class Intake:
         self._last_of_producer: dict[str, tuple[_Lane, deque[_Queued], _Queued]] = {}
         self._turns: dict[Ticket, asyncio.Future[None]] = {}
         self._notifier = Notifier()
-        self._departures = Departures()
+        self._departures, self.holdups = Departures(), Holdups(backend)
         self.gateways_here, self.events_stored = 1, 0
 
     def resize(self, series: int, machines: int, gateways_here: int) -> None:
@@ -114,9 +115,9 @@ class Intake:
         self._serial_patchers.resize(gateways)
         self.admission.resize(series, gateways)
 
-    def check_room(self, sender: Hashable, size: int = 0) -> None:
+    def check_room(self, sender: Hashable, size: int = 0, is_text: bool = False) -> None:
         """Raises `Unavailable` if there is no room for the body. Asking first saves reading it in vain."""
-        if refusal := self.admission.refusal_unread(sender, size, time.monotonic()):
+        if refusal := self.admission.refusal_unread(sender, size, time.monotonic(), is_text):
             raise Unavailable(refusal)
 
     @contextlib.contextmanager
@@ -253,6 +254,7 @@ class Intake:
     async def _admit(self, sender: Hashable, cost: Cost) -> Ticket:
         ticket = self.admission.admit(sender, cost, time.monotonic())
         if ticket.is_waiting:
+            self.holdups.note_wait(sender)
             turn = self._turns[ticket] = asyncio.get_running_loop().create_future()
             self._notifier.notify()
             try:

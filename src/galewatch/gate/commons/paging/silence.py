@@ -36,6 +36,7 @@ def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, los
         ("outlived", series_pages.OUTLIVED, silence.outlived),
         ("behind", series_pages.BEHIND, silence.behind),
         ("unheard", series_pages.UNHEARD, silence.unheard),
+        ("held_up", series_pages.HELD_UP, silence.held_up),
     ):
         for signal, subject in found:
             summary = text.format(signal=signal, subject=subject)

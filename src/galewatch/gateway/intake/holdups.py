@@ -1,0 +1,173 @@
+"""Tells the gates whose evidence this gateway holds back, so that they do not take that silence for death.
+
+A request is often refused unread, and heartbeats may wait behind it in its sender's own queue. So a gateway
+cannot say which heartbeats it keeps out. It logs by which *channel* each target's heartbeats come, and which
+channels it holds back, and the gates put the two together (`gate/state/holdups.py`).
+
+A channel is a token and a route. Unlike an address or a producer's name, those outlast a sender's restart.
+"""
+
+import contextlib
+import math
+import time
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
+from typing import NoReturn
+
+import numpy as np
+
+from galewatch.errors import Unavailable
+from galewatch.evidence.frames.frame import Rows
+from galewatch.gate.records import Heartbeats
+from galewatch.gate.state.holdups import DELAY_SHARE, RETELL_S
+from galewatch.gate.state.memory import remember
+from galewatch.gateway.backend.backend import Backend, next_beat
+from galewatch.gateway.intake.crowding import SLOW_S
+from galewatch.gateway.intake.shares import SENDERS_MAX
+from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.schema import Policy, Target
+
+TELL_EVERY_S = 1.0
+BEHIND_S_MAX = 15.0
+"""A sender whose requests wait is held back once it has fallen this far behind, or `DELAY_SHARE` of a
+`silent_for_s` if that is less."""
+BACKOFF_S_MAX = 60.0
+"""A refused sender may wait for as long as it has been refused before it tries again, up to this."""
+PAGE_AFTER_S, PAGE_AFTER_REQUESTS = 30.0, 5
+OVERLOADED = "overloaded"
+BEHIND = f"{OVERLOADED}: its requests wait, and it has fallen {{:.0f}} s behind"
+QUERIES = "the policy's queries"
+"""The channel of the answers that gateways fetch."""
+
+
+def channel_of(token: str, route: str) -> str:
+    return f"{route} with the token {token!r}"
+
+
+@dataclass
+class _Spell:
+    """A run of requests that were held back."""
+
+    began: float
+    last: float
+    requests: int = 0
+    cause: str = ""
+
+
+class Holdups:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._refused: dict[tuple[str, Hashable], _Spell] = {}
+        """By channel and sender, until a request of theirs is stored here."""
+        self._overloads: dict[str, _Spell] = {}
+        self._has_waited: dict[Hashable, bool] = {}
+        self._least_lag_s: dict[tuple[str, Hashable], float] = {}
+        """What each sender's own clock and batching account for."""
+        self._held_back: set[str] = set()
+        self._came: dict[str, dict[Target, set[str]]] = {}
+        """These two have yet to be logged."""
+        self._told: dict[tuple[str, int], set[int]] = {}
+        """By channel and epoch: the series of heartbeats that have lately been put in `_came`."""
+        self._told_since = self._held_back_told_at = -math.inf
+
+    def note_wait(self, sender: Hashable) -> None:
+        remember(self._has_waited, sender, True, SENDERS_MAX)
+
+    def note_refusal(self, channel: str, sender: Hashable, cause: str) -> None:
+        now = time.monotonic()
+        spell = self._refused.get((channel, sender)) or _Spell(now, now)
+        spell.last = now
+        remember(self._refused, (channel, sender), spell, SENDERS_MAX)
+        self._note(channel, cause, now)
+
+    def _note(self, channel: str, cause: str, now: float) -> None:
+        self._held_back.add(channel)
+        if cause.startswith(OVERLOADED):  # Any other cause has a page of its own.
+            spell = self._overloads.setdefault(channel, _Spell(now, now))
+            spell.last, spell.requests, spell.cause = now, spell.requests + 1, cause
+
+    @contextlib.contextmanager
+    def storing(self, channel: str, sender: Hashable, rows: Rows) -> Iterator[None]:
+        """Enter it as soon as the rows have been numbered, and leave it once they are stored."""
+        backend, began, key = self._backend, time.monotonic(), (channel, sender)
+        silences_s = _silences_s(backend.settings.policy) if backend.configured else {}
+        if silences_s:
+            self._note_heartbeats(channel, rows, backend.names.index.catalog, silences_s)
+        yield
+        now, lag_s = time.monotonic(), max(0.0, backend.log.clock.time() - rows.ts.max())
+        self._refused.pop(key, None)
+        least_s = self._least_lag_s.get(key)
+        if self._has_waited.pop(sender, False) or now - began >= SLOW_S:
+            behind_s = lag_s - (least_s or 0.0)
+            if behind_s > min(BEHIND_S_MAX, DELAY_SHARE * min(silences_s.values(), default=math.inf)):
+                self._note(channel, BEHIND.format(behind_s), now)
+        elif least_s is None or lag_s < least_s:
+            remember(self._least_lag_s, key, lag_s, SENDERS_MAX)
+
+    def _note_heartbeats(self, channel: str, rows: Rows, catalog: Catalog, signals: dict[str, float]) -> None:
+        is_read = np.array([False, *(block.signal in signals for block in catalog.blocks), False])
+        series = rows.series[is_read.take(catalog.starts.searchsorted(rows.series, side="right"))]
+        told = self._told.setdefault((channel, rows.epoch), {STRAY})
+        if new := set(series.tolist()) - told:
+            told |= new
+            came = self._came.setdefault(channel, {})
+            for _, service, host, tenant in zip(*catalog.names_of(np.array(list(new))), strict=True):
+                of: Target = "service" if service else "host" if host else "tenant"
+                came.setdefault(of, set()).add(service or host or tenant)
+
+    async def run(self) -> NoReturn:
+        while True:
+            await next_beat(TELL_EVERY_S)
+            if self._backend.configured:
+                with contextlib.suppress(Unavailable):
+                    await self.tell()
+
+    async def tell(self) -> None:
+        """Whatever cannot be logged now is logged by a later call."""
+        backend, now = self._backend, time.monotonic()
+        if now - self._told_since >= RETELL_S:
+            self._told, self._told_since = {}, now
+        self._refused = {key: one for key, one in self._refused.items() if now - one.last < RETELL_S}
+        self._overloads = {key: one for key, one in self._overloads.items() if now - one.last < BACKOFF_S_MAX}
+        for (channel, _), spell in self._refused.items():
+            if now - spell.last < min(spell.last - spell.began, BACKOFF_S_MAX):
+                self._held_back.add(channel)
+        if silences_s := _silences_s(backend.settings.policy):
+            is_due = now - self._held_back_told_at >= DELAY_SHARE * min(silences_s.values())
+            if self._came or (self._held_back and is_due):
+                await self._log_heartbeats(now)
+        else:
+            self._held_back, self._came, self._told = set(), {}, {}
+        for channel, spell in list(self._overloads.items()):
+            if spell.last - spell.began >= PAGE_AFTER_S and spell.requests >= PAGE_AFTER_REQUESTS:
+                await backend.warn(
+                    f"sender_held_back {channel}",
+                    f"{backend.local_machine.machine.name} has refused or delayed {channel} for"
+                    f" {spell.last - spell.began:.0f} s, so that evidence is late ({spell.cause})."
+                    " Send less, or add machines",
+                )
+                del self._overloads[channel]
+
+    async def _log_heartbeats(self, now: float) -> None:
+        came, held_back, self._came, self._held_back = self._came, self._held_back, {}, set()
+        listed = {channel: {of: sorted(ids) for of, ids in its.items()} for channel, its in came.items()}
+        try:
+            record = Heartbeats(self._backend.local_machine.machine.name, listed, sorted(held_back))
+            await self._backend.gates.append(record)
+        except Unavailable:
+            self._held_back |= held_back
+            for channel, its in came.items():
+                for of, ids in its.items():
+                    self._came.setdefault(channel, {}).setdefault(of, set()).update(ids)
+            raise
+        if held_back:
+            self._held_back_told_at = now
+
+
+def _silences_s(policy: Policy) -> dict[str, float]:
+    """By signal: its shortest `silent_for_s`."""
+    found: dict[str, float] = {}
+    for one in policy.conditions.values():
+        if one.silent_for_s:
+            found[one.signal] = min(one.silent_for_s, found.get(one.signal, math.inf))
+    return found

@@ -1,0 +1,175 @@
+"""Silence is no death while Galewatch itself keeps the heartbeats out, and a real death is still acted on."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from galewatch.errors import Unavailable
+from galewatch.evidence.event import Event
+from galewatch.gate import records
+from galewatch.gateway.intake import holdups
+from galewatch.gateway.intake.admission import OVERLOADED
+from galewatch.policy.inventory import Patch
+from tests.runbooks.site import START, Site
+
+POLICY = """
+signals: {beat: {of: %s}, heat: {of: host}}
+conditions: {bad: {signal: beat, silent_for_s: 30}}
+actions: {cycle: {target: host, when: [{condition: bad, is: firing}]}}
+rules: {storm: {type: brake, actions: [cycle], condition: bad, min_healthy: 0.3}}
+"""
+SENDERS = {"a": ["h0", "h1"], "b": ["h2", "h3"], "c": ["h4", "h5"]}
+
+
+class Fleet(Site):
+    """With a gateway on each machine. Those that are `cut_off` reach the log with nothing."""
+
+    def __init__(self, monkeypatch, of="host"):
+        self.cut_off, self.warned = set(), []
+        super().__init__(POLICY % of)
+        monkeypatch.setattr(holdups, "time", SimpleNamespace(monotonic=lambda: self.time))
+        self.gateways = {f"n{number}": self._gateway(f"n{number}") for number in range(1, 6)}
+        self.of = of
+
+    def _gateway(self, name):
+        async def append(record):
+            if name in self.cut_off:
+                raise Unavailable("no leader")
+            self._record(record)
+
+        async def warn(key, _):
+            self.warned.append(key)
+
+        return holdups.Holdups(
+            SimpleNamespace(
+                configured=True,
+                settings=SimpleNamespace(policy=self.policy_in_force),
+                names=SimpleNamespace(index=self.series),
+                log=SimpleNamespace(clock=SimpleNamespace(time=lambda: self.time)),
+                local_machine=SimpleNamespace(machine=SimpleNamespace(name=name)),
+                gates=SimpleNamespace(append=append),
+                warn=warn,
+            )
+        )
+
+    def _record(self, record):
+        if not (isinstance(record, records.Report) and record.worker in self.cut_off):
+            super()._record(record)
+
+    def store(self, machine, sender, hosts, signal="beat", lag_s=0):
+        services = ["cart", "blog"] if self.of == "instance" else [None]
+        rows = self.series.rows(
+            [
+                Event(self.time - lag_s, signal, service, host, value=1)
+                for host in hosts
+                for service in services
+            ]
+        )
+        with self.gateways[machine].storing(sender, sender, rows):
+            self.send_rows(rows)
+
+    def run(self, seconds, dead=(), each_second=lambda: None, quiet="", at="n1"):
+        """Senders that are not `quiet` store their hosts' heartbeats."""
+        for _ in range(seconds):
+            self.wait(1)
+            for sender, hosts in SENDERS.items():
+                if sender not in quiet and (living := [host for host in hosts if host not in dead]):
+                    self.store(at if sender == "a" else "n5", sender, living)
+            each_second()
+            for name, gateway in self.gateways.items():
+                try:
+                    asyncio.run(gateway.tell())
+                except Unavailable:
+                    assert name in self.cut_off
+
+    def refuse(self, machine, sender):
+        return lambda: self.gateways[machine].note_refusal(sender, sender, OVERLOADED)
+
+
+@pytest.mark.parametrize("refusing", ["n1", "n2"])
+def test_a_refused_senders_hosts_are_spared_and_paged_for_and_another_senders_dead_host_is_not(
+    monkeypatch, refusing
+):
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    for seconds in 35, 265:
+        fleet.run(seconds, ["h1", "h2"], fleet.refuse(refusing, "a"), quiet="a")
+        assert list(fleet.acted()) == ["cycle h2"]
+    assert set(fleet.warned) == {"sender_held_back a"}
+    assert "held_up beat" in {page.key for page in fleet.pages}
+    fleet.run(40, ["h1", "h2"], at=refusing)
+    assert list(fleet.acted()) == ["cycle h2", "cycle h1"]
+
+
+def test_refusals_on_a_channel_that_brings_no_heartbeats_hold_nothing_up(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    fleet.run(40, ["h1"], fleet.refuse("n1", "a's logs"))
+    assert (list(fleet.acted()), fleet.warned) == (["cycle h1"], ["sender_held_back a's logs"])
+
+
+def test_an_instance_goes_by_its_service(monkeypatch):
+    fleet = Fleet(monkeypatch, "instance")
+    fleet.run(20, ["h1", "h3", "h5"])
+    fleet.run(60, ["h1", "h3", "h5"], fleet.refuse("n2", "a"), quiet="a")
+    assert not fleet.acted()
+    fleet.run(110, ["h1", "h3", "h5"], quiet="a")
+    assert list(fleet.acted()) == ["cycle h0"]
+
+
+@pytest.mark.parametrize(("falls_behind", "acted"), [(True, []), (False, ["cycle h0", "cycle h1"])])
+def test_a_sender_whose_requests_wait_is_held_back_only_if_it_falls_behind(monkeypatch, falls_behind, acted):
+    def send_something_else():
+        fleet.gateways["n1"].note_wait("a")
+        fleet.store("n1", "a", ["h0"], "heat", 0.9 * (fleet.time - START - 20) * falls_behind)
+
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    fleet.run(100, each_second=send_something_else, quiet="a")
+    assert sorted(fleet.acted()) == acted
+
+
+def test_hosts_whose_only_gateway_is_cut_off_are_spared_until_their_sender_gets_in_elsewhere(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    fleet.cut_off = {"n1"}
+    fleet.run(100, ["h2"], fleet.refuse("n1", "a"), quiet="a")
+    assert list(fleet.acted()) == ["cycle h2"]
+    fleet.run(5, ["h2"], at="n2")
+    fleet.run(40, ["h1", "h2"], at="n2")
+    assert list(fleet.acted()) == ["cycle h2", "cycle h1"]
+
+
+def test_targets_that_have_left_are_forgotten(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    for turn in range(50):
+        fleet._record(records.Heartbeats("n1", {"a": {"host": [f"gone{turn}", "h0"]}}, []))
+    fleet.order(records.Change(records.pack_patch(Patch())))
+    assert "h0" in (ways := fleet._gate.dealer.state.holdups.ways["host"])
+    assert len(ways) <= 12
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_however_senders_are_kept_out_only_dead_hosts_are_acted_on_and_all_are_in_the_end(monkeypatch, seed):
+    draw, fleet = random.Random(seed), Fleet(monkeypatch)
+    machines, dead = list(fleet.gateways), []
+    fleet.run(20)
+    for _ in range(4):
+        sender, gap_s, retry_at = draw.choice(list(SENDERS)), draw.choice([0.5, 5]), 0
+        tried = draw.sample(machines, draw.choice([1, 1, 2]))
+
+        def refuse_each_try(sender=sender, tried=tried):
+            """It backs off as a Collector does, and may try any gateway."""
+            nonlocal gap_s, retry_at
+            if fleet.time >= retry_at:
+                fleet.refuse(draw.choice(tried), sender)()
+                retry_at, gap_s = fleet.time + gap_s * draw.uniform(0.5, 1.5), min(1.5 * gap_s, 30)
+
+        dead += [draw.choice(["h0", "h2"])] * (draw.random() < 0.4)
+        fleet.run(draw.randrange(10, 200), dead, refuse_each_try, quiet=sender)
+        fleet.run(draw.randrange(1, 20), dead, at=draw.choice(machines))
+        assert set(fleet.acted()) <= {f"cycle {host}" for host in dead}
+    fleet.run(130, dead)
+    assert set(fleet.acted()) == {f"cycle {host}" for host in dead}
