@@ -139,6 +139,10 @@ def _from_0_9_0(state: Plain) -> None:
     divide_the_arbiter(state)
 
 
+def _from_0_10_0(state: Plain) -> None:
+    drop_working_state(state)
+
+
 def _state_of_case(case: Plain) -> Plain:
     """Up to 0.7.0 a case had the fields of every state."""
     count = case.get("escalations", 0)
@@ -186,5 +190,6 @@ STEPS: dict[int, Callable[[Plain], None]] = {
     4: _from_0_7_0,
     5: _from_0_8_0,
     6: _from_0_9_0,
+    7: _from_0_10_0,
 }
 """By the format that each starts from."""

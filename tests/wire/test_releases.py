@@ -15,7 +15,7 @@ from galewatch.wire.releases import require_no_old_cluster
 from galewatch.wire.rpc import Link, Server
 from tests.programs import free_port
 
-WIRE_VERSIONS = {"0.4.0": 1, "0.7.0": 4, "0.8.0": 5, "0.9.0": 6}
+WIRE_VERSIONS = {"0.4.0": 1, "0.7.0": 4, "0.8.0": 5, "0.9.0": 6, "0.10.0": 7}
 EVERY_PORT = Port.LOG, Port.SUPERVISOR, Port.GATE, Port.REPLICAS, Port.EXECUTOR
 
 
@@ -44,7 +44,8 @@ async def running(release, machines, ports=EVERY_PORT):
                     await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
                 )
                 refusal = None if hello[1] == version else f"it speaks wire version {version}, not {hello[1]}"
-                writer.write(frames.encode([1, refusal, 0, machine.name, instance, False]))
+                own = [WIRE_VERSIONS[release]] * (release == "0.10.0")  # No earlier one says it.
+                writer.write(frames.encode([1, refusal, 0, machine.name, instance, False, *own]))
                 await reader.read()
 
         return await asyncio.start_server(greet, machine.host, machine.port + port)
@@ -61,25 +62,16 @@ async def refusal_of(local_machine, machine):
         return (await link.greet()).refusal
 
 
-@pytest.mark.parametrize("port", [Port.GATE, Port.REPLICAS, Port.EXECUTOR])
-@pytest.mark.parametrize(("release", "is_refused"), [("0.8.0", True), ("0.9.0", False)])
-def test_any_one_process_shows_whether_a_machine_may_share_the_log(local_machine, release, port, is_refused):
+@pytest.mark.parametrize(("release", "is_refused"), [("0.8.0", True), ("0.9.0", True), ("0.10.0", False)])
+def test_the_logs_greeting_shows_whether_a_machine_may_share_the_log(local_machine, release, is_refused):
     async def scene():
-        async with running(release, [peer := local_machine.cluster.machines[1]], [Port.LOG, port]):
+        async with running(release, [peer := local_machine.cluster.machines[1]], [Port.LOG]):
             return await refusal_of(local_machine, peer)
 
     assert asyncio.run(scene()) == (f"it runs {frames.TOO_OLD}" if is_refused else None)
 
 
-def test_a_machine_that_shows_no_release_is_not_called(local_machine):
-    async def scene():
-        async with running("0.8.0", [peer := local_machine.cluster.machines[1]], [Port.LOG]):
-            return await refusal_of(local_machine, peer)
-
-    assert "which release" in asyncio.run(scene())
-
-
-@pytest.mark.parametrize(("release", "is_admitted"), [("0.8.0", False), ("0.9.0", True)])
+@pytest.mark.parametrize(("release", "is_admitted"), [("0.8.0", False), ("0.9.0", False), ("0.10.0", True)])
 def test_the_log_takes_no_call_from_a_machine_that_is_too_old(local_machine, release, is_admitted):
     async def scene():
         own = dataclasses.replace(local_machine, instance="own")
@@ -106,6 +98,6 @@ def test_a_start_is_refused_only_beside_a_majority_that_is_too_old(
         async with running(release, local_machine.cluster.machines[1 : 1 + count]):
             await require_no_old_cluster(local_machine)
 
-    is_refused = count >= 3 and release != "0.9.0"
+    is_refused = count >= 3 and release != "0.10.0"
     with pytest.raises(InvalidInput, match="Stop every machine") if is_refused else contextlib.nullcontext():
         asyncio.run(scene())

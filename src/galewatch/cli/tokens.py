@@ -35,8 +35,9 @@ def create_token(
     json: JsonOption = False,
 ) -> None:
     """Print a new token. It cannot be shown again."""
-    order = {"name": name, "roles": role, "expires_s": expires, "reason": reason}
-    made = ask(cluster, token, "POST", "/v1/tokens", order | ({"select": select} if select else {}))
+    # A gateway of 0.9.0 would read `operate` as today's `admin`. It refuses an order that has `select`.
+    order = {"name": name, "roles": role, "select": select or None, "expires_s": expires, "reason": reason}
+    made = ask(cluster, token, "POST", "/v1/tokens", order)
     say_json(made) if json else say(made["token"])
 
 

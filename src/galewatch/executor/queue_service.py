@@ -15,7 +15,7 @@ import xxhash
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Port
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.executor.actuator_queue import ActuatorQueue, QueueGrants, QueueRequest
 from galewatch.executor.core import Executor
 from galewatch.gate.client import GateClient
@@ -92,7 +92,7 @@ class QueueService:
             if time.monotonic() >= self._shunned_until.get(name, -math.inf):
                 try:
                     return await keepers[name].call(ASK, request, ANSWER_S)
-                except (Unavailable, InvalidInput):  # A member of 0.9.0 keeps no queue.
+                except Unavailable:
                     self._shunned_until[name] = time.monotonic() + SHUNNED_S
         return await self._on_ask(request)
 

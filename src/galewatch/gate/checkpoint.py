@@ -40,7 +40,7 @@ T = TypeVar("T")
 _encode = msgspec.msgpack.encode
 _NO_SERIES = np.zeros(0, np.int64)
 
-FORMAT: Final = 7
+FORMAT: Final = 8
 """A release that changes this layout raises it, and adds a step to `galewatch_compat/steps.py`."""
 
 

@@ -30,7 +30,7 @@ from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import Need, target_key
 
-RULES = 10
+RULES = 11
 """The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
 Mode = Literal["live", "approve", "shadow"]
@@ -424,8 +424,6 @@ class SetMode(Switch, frozen=True, tag="mode"):
     mode: Mode
     expires_s: float = 900
     """How long an action may wait for approval."""
-    select: tuple[str, ...] | None = None
-    """As in `Hold`. With none, it covers every target, and so replaces all earlier orders for the kind."""
 
 
 class Approve(Order, frozen=True):

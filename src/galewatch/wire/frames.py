@@ -15,10 +15,10 @@ from galewatch.errors import InvalidInput, Malformed
 
 T = TypeVar("T")
 
-VERSION = 7
+VERSION = 8
 PREVIOUS_VERSION = VERSION - 1
 """Of the only other release with which this one shares a log."""
-TOO_OLD = "a release from before 0.9.0, which cannot share a log with this one"
+TOO_OLD = "a release from before 0.10.0, which cannot share a log with this one"
 LOG_VERSION = 5
 """What the log's processes speak, and the supervisors that vouch for their callers. The log knows none of the
 gate's rules, so members of two releases keep one log, and one majority, in the middle of an upgrade.

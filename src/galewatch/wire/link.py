@@ -1,7 +1,6 @@
 """The side of a connection that dials and asks."""
 
 import asyncio
-import contextlib
 import itertools
 import ssl
 import time
@@ -223,8 +222,9 @@ class Link:
                 welcome = await connection.greeting
             if welcome is None:
                 return "it closed the connection"
-            if welcome.refusal is None and (objection := await self._objection_to_release(welcome)):
-                welcome.refusal = objection
+            # A server dials back, so this keeps such a release out of the log in both directions.
+            if is_too_old := welcome.refusal is None and welcome.version < frames.PREVIOUS_VERSION:
+                welcome.refusal = f"it runs {frames.TOO_OLD}"
             self.welcome = welcome
             if welcome.refusal is None:
                 if welcome.name != self.machine.name:
@@ -234,7 +234,7 @@ class Link:
                     instances.confirm(welcome.name, welcome.instance, connection)
                 for notice in self._held:
                     connection.send_encoded(notice)
-            elif welcome.twin:
+            elif welcome.twin or is_too_old:
                 self._distrust, self._distrusted_until = welcome.refusal, time.monotonic() + _DISTRUST_S
             return welcome.refusal
         except TimeoutError:
@@ -248,33 +248,6 @@ class Link:
             self._held.clear()
             if connection is not None and connection is not self._connection:
                 connection.transport.abort()
-
-    async def _objection_to_release(self, welcome: Welcome) -> str | None:
-        """Keeps a release that is too old out of the log, in both directions: a server dials back.
-
-        0.8.0 and 0.9.0 greet alike at the log's ports, so each instance must show its version at another.
-        """
-        if welcome.version or instances.live(welcome.name) == welcome.instance:
-            return None
-        version = await self._version_elsewhere()
-        if version == frames.PREVIOUS_VERSION:
-            return None
-        if not version:
-            return "none of its processes has yet shown which release it runs"
-        self._distrust, self._distrusted_until = f"it runs {frames.TOO_OLD}", time.monotonic() + _DISTRUST_S
-        return self._distrust
-
-    async def _version_elsewhere(self) -> int:
-        """The first answer counts, so a process that is down or hung holds nothing up."""
-        with contextlib.ExitStack() as stack:
-            greetings = []
-            for port in Port.GATE, Port.REPLICAS, Port.EXECUTOR:
-                link = stack.enter_context(contextlib.closing(Link(self._local_machine, self.machine, port)))
-                greetings.append(link.greet())
-            for greeting in asyncio.as_completed(greetings):
-                if version := frames.version_in(await greeting):
-                    return version
-        return 0
 
 
 class _Dialled(Connection):
