@@ -45,7 +45,7 @@ FORMAT: Final = 8
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[7]
+    format: Literal[8]
     world: bytes
     memory: Memory
     partition: ShardState
