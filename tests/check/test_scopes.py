@@ -78,14 +78,14 @@ def test_a_scoped_resume_lifts_only_its_authors_stop(stopper):
 
 
 @pytest.mark.parametrize("team", ["pay", "ads"])
-def test_a_scoped_hold_on_a_host_covers_only_its_own_teams_instances(team):
+def test_a_scoped_hold_on_a_host_covers_every_teams_instances(team):
     restart = Kind("instance", [Premise("service_errors", "firing")])
     scene = owned_by("pay", Scene(policy=replace(REFERENCE, actions={"restart": restart}, rules={})))
     scene.order(Hold("host", "h19", True, author="ada", scope=PAY))
     scene.patch(services=[Service("web", "g1", "t", ["h19"], "v1", labels={"team": team})])
     scene.errors("h19")
     scene.act("restart", "web", {"host": "h19", "instance": ""})
-    assert ("HELD" in scene.judge().broken) == (team == "pay")
+    assert "HELD" in scene.judge().broken
 
 
 def test_a_scoped_token_changes_no_mode():

@@ -1,13 +1,11 @@
 """What a team's token cannot do, and what the list of orders leaves out."""
 
 import msgspec
-import pytest
-from msgspec.structs import replace
 
 from galewatch.gate import records
 from galewatch.log.ledger.tokens import Grant, Revoke, Right, Tokens
 from tests.gate.incidents.racks import RACKS, RackRig
-from tests.gate.orders.test_scopes import ADA, TeamRig
+from tests.gate.orders.test_scopes import TeamRig
 from tests.known_bugs.staging import given, with_control
 from tests.known_bugs.test_disagreements import bug
 
@@ -20,37 +18,6 @@ class ListingRacks(RackRig):
     def take(self, output):
         super().take(output)
         self.listed += map(msgspec.json.decode, output.orders)
-
-
-@with_control("scope", None, (("team=db",),), "3707: a team's hold covers only its own services' instances")
-def test_3707_a_hold_on_a_host_covers_every_instance_there(scope):
-    """The host a0 is db's, and the service s0 is web's."""
-    rig = RackRig()
-    given(not rig.record(records.Hold("host", "a0", True, author="dee", scope=scope)).error)
-    rig.ail("probe", "a0")
-    rig.vote_for_all()
-    assert not rig.taken("replace")
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        "none",
-        *(
-            pytest.param(change, marks=bug("3708: a release is checked against today's labels"))
-            for change in ("given away", "removed")
-        ),
-    ],
-)
-def test_3708_a_team_can_release_its_own_hold(change):
-    rig, hold = TeamRig(), records.Hold("host", "spare", True, **ADA)
-    rig.patch(hosts=[{"id": "spare", "rack": "r0", "labels": {"team": "pay"}}])
-    given(not rig.error_of(hold))
-    if change == "given away":
-        rig.give_to("web", "spare")
-    elif change == "removed":
-        rig.patch(remove={"hosts": ["spare"]})
-    assert rig.error_of(replace(hold, held=False)) is None
 
 
 @bug("3709: a revocation ends the logins that stand, and the ledger then forgets it")

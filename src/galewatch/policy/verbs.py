@@ -26,6 +26,21 @@ def switch_of(kind: str, action: Action) -> str | None:
     return verb if verb in SWITCHES and VERBS[verb] == action.target and not action.undoes else None
 
 
+def effect_of(kind: str, action: Action) -> tuple[object, ...]:
+    """The same for all kinds that do the same to a target, whatever their names and premises."""
+    if action.reverts_deploy_within_s:
+        return action.aimed_at, "rollback_deploy"
+    verb, by = action.verb or kind, action.params.get("by")
+    is_downwards = verb == "scale" and by is not None and isinstance(by.value, int | float) and by.value < 0
+    return action.aimed_at, verb, is_downwards
+
+
+def twins_of(kind: str, actions: Mapping[str, Action]) -> list[str]:
+    """The other kinds that have its effect, and so heed its vetoes. An undo has none: see `effects.py`."""
+    effects = {name: effect_of(name, action) for name, action in actions.items() if not action.undoes}
+    return [other for other, effect in effects.items() if other != kind and effect == effects.get(kind)]
+
+
 def verb_problem(kind: str, action: Action) -> str | None:
     """Why Kubernetes could not do this kind, if it could not."""
     verb = action.verb or kind

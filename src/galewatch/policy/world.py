@@ -37,7 +37,7 @@ from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.snapshot import capture_topology
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
-from galewatch.policy.verbs import DRAIN, switch_of
+from galewatch.policy.verbs import DRAIN, switch_of, twins_of
 
 SERIES_MAX, SERIES_PER_SLOT_MAX = 30_000_000, 8
 """The catalog may have the first number of series, or the second for each of its slots, whichever is more."""
@@ -110,6 +110,7 @@ class Needs:
             if effect
         }
         """For each kind that drains or throttles: the others that do. The undo of any one lifts them all."""
+        self.twins = {kind: twins_of(kind, policy.actions) for kind in policy.actions}
         self.waiting_undos = {
             name: undos
             for kind, rivals in self.rivals.items()

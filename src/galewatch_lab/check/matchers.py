@@ -23,6 +23,12 @@ def label_of(matcher: str) -> str:
     return _parts(matcher)[0]
 
 
+def equality_of(matcher: str) -> tuple[str, str] | None:
+    """The label and the one value that it allows, if it is an `=`."""
+    label, operator, value = _parts(matcher)
+    return (label, value) if operator == "=" else None
+
+
 _compiled = cache(re2.compile)
 
 

@@ -438,6 +438,19 @@ class Policy(_Declared, frozen=True):
         others = self.kinds_on(self.actions[name].target) if self.shuts_off(name) else []
         return [other for other in others if other != name and self.shuts_off(other)]
 
+    def doing_the_same_as(self, name: str) -> list[str]:
+        """The other kinds that a veto on this one binds: all rollbacks, or those with its verb."""
+
+        def deed(each: str) -> object:
+            kind = self.actions[each]
+            if kind.undoes or kind.reverts_deploy_within_s:
+                return each if kind.undoes else None
+            by = kind.params["by"].value if (kind.verb or each) == "scale" and "by" in kind.params else 0
+            return kind.aimed_at, kind.verb or each, not isinstance(by, str) and by < 0
+
+        others = self.kinds_on(self.actions[name].target)
+        return [other for other in others if other != name and deed(other) == deed(name)]
+
     def kinds_on(self, target: Target) -> list[str]:
         return [name for name, kind in self.actions.items() if kind.target == target]
 

@@ -6,7 +6,7 @@ from galewatch.gate import records
 from galewatch.gate.view.listings import ListingRequest, listed
 from galewatch.log.entries import RESTRAINT_PLACES, Kind
 from galewatch.log.ledger import restraints
-from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry, inventory
+from tests.gate.incidents.racks import POLICY, RACKS, RackRig, host_entry
 from tests.gate.rig import refolded
 
 A = RACKS["a"]
@@ -185,17 +185,15 @@ def test_a_key_that_is_resent_from_a_login_with_other_groups_covers_nothing_more
 
 
 @pytest.mark.parametrize("what", [{"target": "a0"}, {"select": ("rack=a",)}, {"incident": 1}], ids=str)
-def test_a_teams_hold_on_a_host_covers_only_its_own_instances_there(what):
+def test_a_teams_hold_on_a_host_covers_every_instance_there(what):
+    """Bug 3707. The hosts a0 to a2 are db's, and every service is web's."""
     rig = RackRig()
     rig.ail("unit_failed", *RACKS["a"])
     hold = records.Hold(**{"of": "host", "target": "", "held": True, "scope": (("team=db",),)} | what)
     rig.record(hold)
-    rig.ail("probe", "a0")
+    rig.ail("probe", "a0", "a3")
     rig.vote_for_all()
-    assert rig.taken("replace") == ["s0"], "the service is web's"
-    rig.patch(services=[inventory()["services"][0] | {"labels": {"team": "db"}}])
-    rig.wait(0.01)
-    assert rig.taken("replace") == []
+    assert rig.taken("replace") == ["s3"]
 
 
 def test_a_scoped_hold_on_a_host_does_not_replace_its_authors_wider_one():

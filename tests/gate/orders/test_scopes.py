@@ -55,8 +55,29 @@ def test_an_order_is_checked_against_the_labels_at_its_own_position(rig):
     assert rig.error_of(replace(hold, key="early")) == "forbidden", "a late copy gets the first answer"
     assert rig.error_of(hold) is None
     rig.give_to("web", "h7")
-    assert rig.error_of(replace(hold, held=False)) == "forbidden"
+    assert rig.error_of(replace(hold, key="again")) == "forbidden"
     assert rig.holders == ["ada"]
+
+
+@pytest.mark.parametrize("change", ["given away", "removed"])
+def test_a_team_releases_its_own_hold_whoever_has_the_target_now(rig, change):
+    """Bug 3708."""
+    rig.patch(hosts=[{"id": "spare", "rack": "r0", "labels": {"team": "pay"}}])
+    rig.record(hold := records.Hold("host", "spare", True, **ADA))
+    rig.record(records.Hold("host", "spare", True, author="bob"))
+    rig.give_to("web", "spare") if change == "given away" else rig.patch(remove={"hosts": ["spare"]})
+    assert [rig.error_of(replace(hold, held=False)) for _ in range(2)] == [None, "forbidden"]
+    assert rig.holders == ["bob"]
+
+
+@pytest.mark.parametrize(
+    ("later", "error"),
+    [(("team=~pay|billing",), None), (("team!=web",), None), (("rack=r0", "team=pay"), "forbidden")],
+)
+def test_a_wider_scope_releases_its_own_hold_by_selector(rig, later, error):
+    """Bug 5027."""
+    rig.record(hold := records.Hold("host", "", True, select=("rack=~r0|r1",), **ADA))
+    assert rig.error_of(replace(hold, held=False, scope=(later,))) == error
 
 
 def test_a_hold_by_selector_follows_its_scope_as_targets_change_hands(rig):

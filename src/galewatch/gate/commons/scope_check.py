@@ -29,6 +29,8 @@ def check_scope(order: records.Order, summary: InventorySummary) -> None:
             pass  # A resume lifts only its sender's own stop.
         case records.Hold() if order.placed_by not in (None, order.author):
             raise out_of_scope(order, "it can lift no hold or veto but its own")
+        case records.Hold(held=False):
+            pass  # It lifts only its sender's own, whoever has the target now.
         case records.Hold() if order.is_of_many:
             pass  # The hold keeps its scope, and covers only the targets that are within it at each moment.
         case records.Hold():

@@ -9,6 +9,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.errors import FORBIDDEN, Refusal
+from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import OTHER_CAUSE
@@ -138,8 +139,23 @@ class Orders(Component):
             for name in state.in_force:
                 if resolved := self._with_effect_resolved(state, name, order):
                     targets.put(key, resolved)
+                    if order.state == "done":
+                        self._end_retry(key, order)
                     return OrderAnswer()
         return None
+
+    def _end_retry(self, key: str, order: records.Resolve) -> None:
+        """A retry was asked of a failure, and there is none now. One that has been sent runs its course."""
+        targets, number = self._targets, number_of(order.action)
+        if not (retry := next((one for one in targets[key].retried if one.number == number), None)):
+            return
+        if (act := targets[key].unfinished) and (act.kind, act.item) == (retry.kind, retry.item):
+            if act.state != "pending" or act.by != AGENT:
+                return
+            note = f"{order.author} resolved {order.action} as done, so it needs no retry"
+            self._endings.end(act, "cancelled", "none", note)
+        others = tuple(other for other in targets[key].retried if other != retry)
+        targets.put(key, replace(targets[key], retried=others))
 
     def _with_effect_resolved(
         self, state: TargetState, name: str, order: records.Resolve

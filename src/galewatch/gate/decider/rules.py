@@ -147,24 +147,32 @@ class Rules(Component):
         hold = self._coverage.hold_on(of, need.target, need.kind, item)
         if not hold or is_unapproved(hold):
             other = hold_on_other_undo(self._summary, self._targets, self._coverage, need, item)
-            hold = min(filter(None, (hold, other)), key=is_unapproved, default=None)
+            twins = self._coverage.veto_among(of, need.target, self._summary.twins[need.kind], item)
+            hold = min(filter(None, (hold, other, twins)), key=is_unapproved, default=None)
         if hold is None:
             return None
         reason = f"{hold.kind} is held back on {hold.subject} by {hold.author}: {hold.reason}"
-        if not (hold.kind == need.kind and overlap(hold.item, item)):
+        if is_of_a_twin := hold.kind in self._summary.twins[need.kind]:
+            reason = f"it would do what {hold.kind} does, and {reason}"
+        elif not (hold.kind == need.kind and overlap(hold.item, item)):
             reason = f"it would also do the work of another undo, and {reason}"
         if is_unapproved(hold):  # Nobody has decided to leave the target alone.
             return Block("operator", reason, page_key=PageKey("unapproved", hold.kind or ""), page_after_s=0)
         if hold.until == "person":
-            reason += (
-                ". Its target or a failing instance has left the inventory since, or it is from before an"
-                " upgrade, so this may be a new symptom. If it is, run"
-                f" `galewatch release {hold.target} --kind {hold.kind}`"
+            doubt = (
+                "Its target or a failing instance has left the inventory since, or it is from before an"
+                " upgrade"
             )
-            return Block(
-                "operator", reason, page_key=PageKey("old_veto", hold.kind or ""), page_after_s=PAGE_AFTER_S
-            )
-        return Block("operator", reason)
+        elif is_of_a_twin and hold.until == "recovery":
+            doubt = f"{need.kind} has premises of its own"
+        else:
+            return Block("operator", reason)
+        reason += (
+            f". {doubt}, so this may be a new symptom. If it is, run"
+            f" `galewatch release {hold.target} --kind {hold.kind}`"
+        )
+        page_key = PageKey("old_veto", hold.kind or "")
+        return Block("operator", reason, page_key=page_key, page_after_s=PAGE_AFTER_S)
 
     def _hold_down(self, name: str, rule: HoldDown, taken: list[PastAction]) -> Block | None:
         """Replicas know when a hold-down of all kinds ends, and have votes ready only for that."""

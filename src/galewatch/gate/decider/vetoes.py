@@ -4,6 +4,7 @@ Such a *veto* is an ordinary hold on one kind and target, which can also end by 
 next deploy, and any other when samples from after the veto show that its symptom has gone. No edit ends a
 person's veto, but it is forgotten once its target has been away for a month.
 
+It also binds every other kind that has the same effect (`policy/verbs.py`).
 If its kind has items, a veto covers one, until that one recovers.
 
 The evidence forgets whatever leaves the inventory. So once the target or a failing instance has left, healthy
@@ -77,19 +78,17 @@ class Vetoes(Component):
                 self._stir(kept)
 
     def hear(self, need: Need, status: NeedStatus) -> None:
-        """Ends each of the need's vetoes for which this status shows what it was waiting for."""
+        """Ends each of the need's vetoes for which this status shows what it was waiting for. A deploy also
+        ends those of the other rollbacks, which bind this one, and whose own needs may tell nothing."""
         for placed in self._of(need):
-            within_s = self._actions[need.kind].reverts_deploy_within_s
             if placed.hold.until == "recovery":
-                if self._has_recovered(need, placed, status):
-                    self._end_by_recovery(placed)
-            elif (
-                placed.hold.until == "deploy"
-                and status.notices
-                and within_s
-                and self._has_next_deploy(need, placed, status, within_s)
-            ):
-                self._end(placed)
+                self._end_if_recovered(need, placed, status)
+        for kind in (need.kind, *self._summary.twins.get(need.kind, ())) if status.notices else ():
+            for placed in self._of(vetoed := Need(kind, need.target)):
+                within_s = self._actions[kind].reverts_deploy_within_s
+                is_of_a_deploy = placed.hold.until == "deploy"
+                if is_of_a_deploy and within_s and self._has_next_deploy(vetoed, placed, status, within_s):
+                    self._end(placed)
 
     def _has_next_deploy(self, need: Need, veto: Placed, status: NeedStatus, within_s: float) -> bool:
         """A service that returns begins a new history, in which old deploys may be heard of again. So there
@@ -102,6 +101,10 @@ class Vetoes(Component):
             for old, new in pairwise([status.notices[0], *changes(status.notices)])
             if new.ts > veto.hold.cast_at
         )
+
+    def _end_if_recovered(self, need: Need, veto: Placed, status: NeedStatus) -> None:
+        if self._has_recovered(need, veto, status):
+            self._end_by_recovery(veto)
 
     def _has_recovered(self, need: Need, veto: Placed, status: NeedStatus) -> bool:
         item, position = veto.hold.item, self._clock.position

@@ -31,6 +31,7 @@ from galewatch.gate.records import (
     role_of,
 )
 from galewatch.gate.state.clock import LAG_S_MAX, Clock
+from galewatch.gate.state.scopes import is_within
 from galewatch.gate.state.sites import SOURCE_UNREAD_S_MAX, Site, SourceState, kubeconfig_of
 from galewatch.log.ledger.tokens import speaks_for
 from galewatch.policy.schema import Target
@@ -55,8 +56,7 @@ def is_repeat(old: Hold, new: Hold) -> bool:
 
 def _may_lift(release: Hold, hold: Hold) -> bool:
     """A release with a scope lifts only its author's own. By a selector, that must reach no further."""
-    is_within = hold.scope is not None and set(hold.scope) <= set(release.scope or ())
-    return hold.author == release.author and (is_within or not hold.is_of_many)
+    return hold.author == release.author and (not hold.is_of_many or is_within(hold.scope, release.scope))
 
 
 def for_a_person(hold: Hold) -> Hold:

@@ -1,6 +1,7 @@
 """Which hold covers a target: one that names it or its incident, or one whose selector matches its labels.
 
-A hold that has a scope covers, apart from a target that it names, only what is within that scope now.
+A hold that has a scope covers, apart from a target that it names, only what is within that scope now. Any
+hold that covers a host also covers every instance there, whoever's that is.
 
 No list of the targets that a selector covers is kept, so a hold over the whole fleet costs as little as one
 on a host. The selectors are indexed instead, so that a target is tried against few of them.
@@ -155,11 +156,16 @@ class Coverage:
         return min((veto for veto in vetoes if overlap(veto.item, item)), key=is_unapproved, default=None)
 
     def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:
-        """A hold on all kinds that covers the target or, if the item is an instance, its host. A hold on the
-        host reaches only the services that are within its scope."""
+        """A hold on all kinds that covers the target or, if the item is an instance, its host."""
         if (hold := self.hold_on(of, target)) or not (host := labels_in(item).get(HOST)):
             return hold
-        return next((hold for hold in self._holds_on("host", host) if self._reaches(hold, of, target)), None)
+        return self.hold_on("host", host)
+
+    def veto_among(self, of: Target, target: str, kinds: Iterable[str], item: Item) -> Hold | None:
+        """A veto on any of these kinds that somebody wished, and that covers the item."""
+        holds = (placed.hold for kind in kinds for placed in self._controls.placed_on(of, target, kind))
+        vetoes = (hold for hold in holds if hold.is_veto and not is_unapproved(hold))
+        return next((veto for veto in vetoes if overlap(veto.item, item)), None)
 
     def _holds_on(self, of: Target, target: str, kind: str | None = None) -> Iterator[Hold]:
         """Yields the holds that cover a target, but no veto."""

@@ -27,6 +27,26 @@ def surely_in_scope(scope: Scope | None, labels: Mapping[str, str] | None) -> bo
     )
 
 
+def is_within(scope: Scope | None, other: Scope | None) -> bool:
+    """Tells whether the other scope surely takes in all that this one does, whatever the inventory holds."""
+    if scope is None or other is None:
+        return other is None
+    return all(any(_implies(narrow, wide) for wide in other) for narrow in scope)
+
+
+def _implies(narrow: tuple[str, ...], wide: tuple[str, ...]) -> bool:
+    """Each matcher of `wide` must be one of `narrow`, or match the one value that `narrow` allows."""
+    given = compiled(narrow).each
+    values = {matcher.label: matcher.value for matcher in given if matcher.operator == "="}
+    texts = {(matcher.label, matcher.operator, matcher.value) for matcher in given}
+    return all(
+        matcher.match(values)
+        if matcher.label in values
+        else (matcher.label, matcher.operator, matcher.value) in texts
+        for matcher in compiled(wide).each
+    )
+
+
 def whole_sites_in(scope: Scope) -> Scope:
     """Returns the selectors that tell targets apart by nothing but their site."""
     return tuple(

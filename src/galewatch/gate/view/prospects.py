@@ -153,7 +153,8 @@ def _awaited(view: GateView, need: Need, portrait: Portrait, coverage: Coverage)
     if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind, item):
         what = "it" if (hold.of, hold.target) == (of, target) else hold.subject
         return Prospect("held", f"{hold.author} holds {what} back: {hold.reason or 'no reason given'}")
-    if hold := hold_on_other_undo(view.kinds, view.standings, coverage, need, item):
+    on_twin = coverage.veto_among(of, target, view.kinds.twins[kind], item)
+    if hold := on_twin or hold_on_other_undo(view.kinds, view.standings, coverage, need, item):
         reason = f"it would also do the work of {hold.kind}, which {hold.author} holds back"
         return Prospect("held", f"{reason}: {hold.reason or 'no reason given'}")
     question = view.questions.get(need)

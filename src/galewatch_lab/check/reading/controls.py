@@ -36,7 +36,7 @@ from galewatch_lab.check.api import (
 )
 from galewatch_lab.check.fleet import Subject
 from galewatch_lab.check.reading import clock_steps
-from galewatch_lab.check.reading.coverage import Coverage, Held, Selector, services_in
+from galewatch_lab.check.reading.coverage import Coverage, Held, Selector, takes_in
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents, Joining
 from galewatch_lab.check.reading.reach import Reach
@@ -87,8 +87,6 @@ class Controls:
     holds: frozenset[Held | Selector] = frozenset()
     covered: frozenset[Held] = frozenset()
     """What the selectors among them match."""
-    confined: dict[Held, set[Subject]] = field(default_factory=dict)
-    """For each host that only scoped holds cover: the services whose instances there they cover too."""
     modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
     """For each kind, the order that set its mode, and that order's position."""
 
@@ -102,7 +100,7 @@ class Controls:
         if self.stops:
             return "all actions are stopped"
         for held in (Held(None, Subject("host", host)), Held(kind, Subject("host", host))) if host else ():
-            if (held in self.holds or held in self.covered) and subject in self.confined.get(held, [subject]):
+            if held in self.holds or held in self.covered:
                 return f"{host} is on hold"
         binding = {Held(None, subject), Held(None if by_operator else kind, subject)}
         return f"{subject.id} is on hold" if binding & self.holds or binding & self.covered else None
@@ -193,8 +191,6 @@ class Orders:
         """Where each author's standing hold was placed, and for how long."""
         self._coverage, self._incidents, self._jumps = Coverage(edits, incidents), incidents, jumps
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
-        kinds = (kind for policy in edits.policies for kind in policy.actions.values())
-        self._aims_at_instances = any(kind.aimed_at == "instance" for kind in kinds)
         self._reach = Reach(record, edits, self._coverage, incidents)
         keys: set[str] = set()
         generation = 0
@@ -332,38 +328,13 @@ class Orders:
             holder
             for holder in self._holders[switch_of(release)]
             if whose in (None, holder.author)
-            if scope is None or (holder.scope is not None and set(holder.scope) <= set(scope))
+            if scope is None or (holder.scope is not None and takes_in(scope, holder.scope))
         }
 
     def _put_in_force(self, controls: Controls) -> None:
         holds = [(switch, holder.scope) for switch in controls.holds for holder in self._holders[switch]]
         selectors = {switch._replace(scope=scope) for switch, scope in holds if isinstance(switch, Selector)}
-        scopes = {services_in(scope) for _, scope in holds if scope is not None and self._aims_at_instances}
-        covered = self._coverage.of(selectors | scopes, controls.position)
-        self._controls.append(
-            replace(controls, covered=covered, confined=self._confined(holds) if scopes else {})
-        )
-
-    def _confined(self, holds: list[tuple[Held | Selector, Scope | None]]) -> dict[Held, set[Subject]]:
-        scopes: dict[Held, set[Scope | None]] = defaultdict(set)
-        for switch, scope in holds:
-            subjects = (
-                {switch.subject}
-                if isinstance(switch, Held)
-                else self._coverage.matched_by(switch._replace(scope=scope))
-            )
-            for host in (subject for subject in subjects if subject.type == "host"):
-                scopes[Held(switch.kind, host)].add(scope)
-        return {
-            held: {
-                service
-                for scope in own
-                if scope is not None
-                for service in self._coverage.matched_by(services_in(scope))
-            }
-            for held, own in scopes.items()
-            if None not in own
-        }
+        self._controls.append(replace(controls, covered=self._coverage.of(selectors, controls.position)))
 
     def _is_refused(self, position: int, hold: Hold) -> bool:
         """The release of a target's hold may be that of a veto, which no order shows."""

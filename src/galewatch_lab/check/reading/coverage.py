@@ -6,12 +6,10 @@ from typing import NamedTuple
 
 from galewatch_lab.check.api import Inventory, Scope
 from galewatch_lab.check.fleet import Fleet, Subject, subjects_in
-from galewatch_lab.check.matchers import matches
+from galewatch_lab.check.matchers import equality_of, label_of, matches
 from galewatch_lab.check.policy import Target
 from galewatch_lab.check.reading.edits import Edits
 from galewatch_lab.check.reading.incidents import Incidents
-
-_NO_KIND = ""
 
 
 class Held(NamedTuple):
@@ -30,13 +28,18 @@ class Selector(NamedTuple):
     """It covers only the targets that are in this too."""
 
 
-def services_in(scope: Scope) -> Selector:
-    """Returns a selector that holds nothing, and only has `Coverage` follow the services of a scope."""
-    return Selector(_NO_KIND, "service", frozenset(), scope=scope)
-
-
 def is_within(scope: Scope | None, labels: dict[str, str]) -> bool:
     return scope is None or any(matches(selector, labels) for selector in scope)
+
+
+def takes_in(wide: Scope, narrow: Scope) -> bool:
+    """Whether the matchers alone show that one scope has all of another's targets."""
+
+    def follows(matcher: str, given: Iterable[str]) -> bool:
+        fixed = dict(filter(None, map(equality_of, given)))
+        return matches([matcher], fixed) if label_of(matcher) in fixed else matcher in given
+
+    return all(any(all(follows(each, own) for each in other) for other in wide) for own in narrow)
 
 
 class Coverage:
@@ -69,10 +72,6 @@ class Coverage:
             Held(selector.kind, subject) for selector, matched in self._matched.items() for subject in matched
         )
         return self._covered
-
-    def matched_by(self, selector: Selector) -> set[Subject]:
-        """Returns what one of the selectors that `of` last got covers."""
-        return self._matched[selector]
 
     def follow(self, position: int, joined: Iterable[Subject] = ()) -> set[Subject]:
         """Call it at each patch, and as subjects join an incident.

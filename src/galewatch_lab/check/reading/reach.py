@@ -98,7 +98,7 @@ class Reach:
                 return False
             case Hold() if not order.held and order.placed_by not in (None, order.author):
                 return False
-            case Hold() if order.target:
+            case Hold() if order.target and order.held:
                 subject: Subject | None = Subject(order.of, order.target)
             case Request() | Retry():
                 subject = self._subject_of(order.kind, order.target, position)

@@ -293,6 +293,8 @@ class Replay:
         if subject := self._world.resolve(order.action, order.state):
             if order.state == "failed":
                 self._trials.left_nothing(order.action, subject)
+            else:
+                self._trials.was_finished(order.action, subject)
             self._reviews.around(subject)
 
     # Decisions

@@ -191,6 +191,17 @@ class Trials:
             if trial.taken.action.id == action and trial.is_step and is_interrupted:
                 self._drop(trial)
 
+    def was_finished(self, action: str, subject: Subject) -> None:
+        """A person has finished it by hand, so no retry of it may start."""
+        unfinished = self._world.ledger.of[subject].unfinished
+        for remedy, trial in self._latest.get(subject, {}).items():
+            if trial.taken.action.id != action:
+                continue
+            if any(taken.remedy == remedy for taken in unfinished):
+                self._doubt_retry(trial)  # It may have been sent already.
+            else:
+                self._world.retried.pop((subject, remedy), None)
+
     def left(self, subject: Subject) -> None:
         for trial in list(self._of.get(subject, ())):
             trial.allowed.add("unknown")

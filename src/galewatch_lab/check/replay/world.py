@@ -452,7 +452,7 @@ class World:
             return why
         is_vetoed = any(
             each in standing.vetoed and (surely or each not in standing.maybe_lifted)
-            for each in (remedy, *self._other_undos(remedy, subject))
+            for each in (remedy, *self._other_undos(remedy, subject), *self._vetoed_alike(remedy, subject))
         )
         if (heed_vetoes and is_vetoed) or (
             kind.undoes and self.ledger.holding[remedy.of_kind(kind.undoes)][subject.id].by_operator
@@ -461,6 +461,15 @@ class World:
         if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
             return "there is no recent deploy to roll back"
         return None
+
+    def _vetoed_alike(self, remedy: Remedy, subject: Subject) -> list[Remedy]:
+        """Those of other kinds with the same effect that somebody has gone against."""
+        standing = self.ledger.of[subject]
+        return [
+            each
+            for each in standing.vetoed - standing.unapproved
+            if each.kind in self.policy.doing_the_same_as(remedy.kind) and each.overlaps(remedy)
+        ]
 
     def _other_undos(self, remedy: Remedy, subject: Subject) -> list[Remedy]:
         """If it is an undo: those of the other actions in force that it would lift."""

@@ -1,0 +1,106 @@
+"""A restraint binds the effect that the person saw, and nobody else's order ends it."""
+
+import pytest
+
+from galewatch.gate import records
+from tests.gate.incidents.racks import RackRig
+from tests.gate.rig import Rig, policy_with
+
+TWINS = policy_with(
+    signals=["heat: {of: host}", "lag: {of: instance}"],
+    conditions=[
+        "hot: {signal: heat, fires: {above: 10}, clears: {below: 1}}",
+        "lags: {signal: lag, fires: {above: 10}, clears: {below: 1}}",
+    ],
+    actions=[
+        "evacuate: {target: host, verb: drain_host, when: [{condition: hot, is: firing}]}",
+        "cool: {target: host, stays_in_service: true, when: [{condition: hot, is: firing}]}",
+        "abort_canary: {target: service, reverts_deploy_within_s: 900, when: [{condition: lags, is:"
+        " firing, on_more_than: 0}]}",
+    ],
+)
+
+
+def hold(what, **more):
+    return records.Hold(**{"of": "host", "target": "", "held": True} | what | more)
+
+
+@pytest.mark.parametrize("retry", ["held back", "awaits approval"])
+@pytest.mark.parametrize(("kind", "signal"), [("drain", "hw_errors"), ("restart", "unit_failed")])
+@pytest.mark.parametrize(("state", "times"), [("done", 1), ("failed", 2)])
+def test_a_retry_ends_when_its_action_is_resolved_as_done(retry, kind, signal, state, times):
+    """Bug 5021."""
+    rig = RackRig()
+    rig.ail(signal, "a0")
+    rig.run_all("failed")
+    (first,) = rig.acts
+    rig.record(
+        hold({"target": "a0"}, kind=kind) if retry == "held back" else records.SetMode(kind, "approve")
+    )
+    assert not rig.retry(kind, "a0").error
+    rig.run_and_settle()
+    rig.vote_for_all()
+    assert len(rig.live) == (retry == "awaits approval")
+    assert not rig.record(records.Resolve(first, state, author="ada")).error
+    rig.record(hold({"target": "a0"}, kind=kind, held=False))
+    rig.record(records.SetMode(kind, "live"))
+    for _ in range(2):
+        rig.run_and_settle()
+    assert len(rig.taken(kind)) == times
+
+
+def cancel(rig):
+    assert not rig.record(records.Approve(rig.last_act().id, False, author="ada")).error
+
+
+def lag(rig, value):
+    for host in rig.gate.world.topology["s4"].hosts:
+        rig.send("lag", value, value, value, service="s4", host=host)
+
+
+def test_a_cancelled_rollback_runs_under_no_other_kind_until_the_next_deploy():
+    """Bug 5022."""
+    rig = Rig(TWINS)
+    rig.bad_deploy("s4", "v2")
+    rig.vote("rollback_deploy", "s4", params={"from": "v2", "to": "v1"})
+    cancel(rig)
+    lag(rig, 50)
+    assert rig.vote("abort_canary", "s4", params={"from": "v2", "to": "v1"})[-1] == "operator"
+    rig.errors("s4", 0, instances=3)
+    lag(rig, 0)
+    rig.wait(100)
+    assert not any(key.startswith("old_veto") for key in rig.pages)
+    rig.send("deploy", None, service="s4", text="v3")
+    lag(rig, 50)
+    rig.wait(0.1)
+    assert rig.block_on("abort_canary", "s4") is None
+
+
+@pytest.mark.parametrize("end", ["release", "recovery"])
+def test_a_cancelled_drain_holds_back_another_drain_and_pages(end):
+    rig = Rig(TWINS)
+    rig.fail("h1")
+    rig.vote("drain_host", "h1")
+    cancel(rig)
+    for _ in range(4):
+        rig.wait(20)
+        rig.fail("h1")
+        rig.send("heat", 50, 50, 50, host="h1")
+        assert set(rig.vote("evacuate", "h1")) == {"operator"}
+    assert "galewatch release h1 --kind drain_host" in rig.pages["old_veto drain_host"].summary
+    assert rig.block_on("cool", "h1") is None
+    if end == "release":
+        rig.record(records.Hold("host", "h1", False, "drain_host", author="ada"))
+    else:
+        rig.heal("h1")
+    assert rig.vote("evacuate", "h1")[-1] == "act"
+
+
+def test_an_approval_that_expired_binds_no_other_kind():
+    rig = Rig(TWINS)
+    rig.record(records.SetMode("drain_host", "approve", 5))
+    rig.fail("h1")
+    rig.vote("drain_host", "h1")
+    rig.wait(6)
+    assert rig.block_on("drain_host", "h1").rule == "operator"
+    assert rig.block_on("evacuate", "h1") is None
