@@ -458,7 +458,7 @@ class Observations(Readings):
             dropped=self._waiting.save_dropped(),
             absent=list(self._absent),
         )
-        stores = histories.by_series.copy(), histories.ledgers.written.copy()
+        stores = histories.by_series.copy(), histories.ledgers.completed().copy()
         return Capture(self.tables, self.changed.copy(), rest, *stores, self.numbers, only)
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:

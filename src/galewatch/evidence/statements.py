@@ -10,7 +10,6 @@ from galewatch.evidence.answers import FAILED, Answered, site_spoken_for
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice
 from galewatch.evidence.deploys.storage.holes import Hole
-from galewatch.evidence.deploys.storage.ledger import BLANK
 from galewatch.evidence.deploys.updates import backlog
 from galewatch.evidence.deploys.updates.deploys import Deploys
 from galewatch.evidence.facts import facts, renames
@@ -154,7 +153,7 @@ class Statements:
         elif declared.role == "deploy" and event.version:
             notice = DeployNotice(event.version, event.ts, event.position, event.sent_ts)
             self._observations.histories.write_calm_moves(series)
-            review_at = self._observations.histories.ledgers.get(series, BLANK).review_at
+            review_at = self._observations.histories.ledgers.outline(series).review_at
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)
                 backlog.put_off(series, review_at, self._observations)

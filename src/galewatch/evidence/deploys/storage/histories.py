@@ -129,17 +129,16 @@ class Histories:
         elif is_in_use:
             self.ledgers[series] = ledger
         else:
-            self.ledgers.calm.pop(series, None)
-            self.ledgers.written.put_away(series, ledger)
+            self.ledgers.put_away(series, ledger)
 
     def write_calm_moves(self, series: int) -> None:
         """Call it when a service stirs in a way that need not change its ledger."""
         if series in self.ledgers.calm:
-            self.put(series, self.ledgers[series])
+            self.put(series, self.ledgers.outline(series))
 
     def tidy(self, time: float) -> None:
         self.by_series.tidy(time)
-        self.ledgers.written.tidy(time)
+        self.ledgers.tidy(time)
 
     def forget(self, series: int) -> bool:
         """Whether it had a timeline."""

@@ -5,17 +5,27 @@ A read shows the ledger with those moves. A write replaces both. A move that is 
 
 Invariant: only writes move anything into a ledger, and those follow from the log. So the stored form does not
 depend on who has read what.
+
+A sample's cost must not grow with its service. So a wide ledger stays *open* for a while: its moves stay
+decoded, its departed are indexed, and late samples are put into it together, when it is next read in full.
 """
 
 import heapq
 import math
 from collections.abc import Iterator, MutableMapping
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.storage.ledger import BLANK, KEPT_S, InstancePeriod, VersionLedger
-from galewatch.evidence.deploys.storage.packed_store import PackedStore
+from galewatch.evidence.deploys.storage.ledger import (
+    BLANK,
+    DEPARTED_MIN,
+    KEPT_S,
+    InstancePeriod,
+    VersionLedger,
+)
+from galewatch.evidence.deploys.storage.packed_store import OPEN_S, PackedStore
 
 _decode_ledger = msgspec.msgpack.Decoder(VersionLedger).decode
 _decode_periods = msgspec.msgpack.Decoder(list[InstancePeriod]).decode
@@ -48,6 +58,18 @@ class CalmMoves(msgspec.Struct, frozen=True, array_like=True, gc=False):
 NO_MOVES = CalmMoves()
 
 
+class _Open:
+    def __init__(self, ledger: VersionLedger) -> None:
+        self.ledger = ledger
+        self.later: dict[int, InstancePeriod] = {}
+        """By their places in `ledger.departed`, which they have yet to take."""
+
+    @cached_property
+    def places(self) -> dict[int, int]:
+        """By slot: of its last period in `ledger.departed`."""
+        return {period.slot: at for at, period in enumerate(self.ledger.departed)}
+
+
 class Ledgers(MutableMapping[int, VersionLedger]):
     """By deploy series."""
 
@@ -57,6 +79,8 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         self.calm: dict[int, CalmMoves] = {}
         self._lapses: list[tuple[float, int]] = []
         """A heap of when each calm move lapses, with its series. Some may have been written since."""
+        self._open: dict[int, _Open] = {}
+        self._closes_at = -math.inf
 
     # Calm moves
 
@@ -69,6 +93,7 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         time: float,
         reported: float,
     ) -> None:
+        self._close(series)
         # The encoder's result keeps the room that it did not need.
         old, move = (
             self.calm.get(series, NO_MOVES),
@@ -78,6 +103,7 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         heapq.heappush(self._lapses, (time + KEPT_S, series))
 
     def restore_moves(self, series: int, calm: CalmMoves) -> None:
+        self._close(series)
         self.calm[series] = calm
         for move in calm.moves:
             heapq.heappush(self._lapses, (move.time + KEPT_S, series))
@@ -87,12 +113,69 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         while lapses and lapses[0][0] <= time:
             old = calm.get(series := heapq.heappop(lapses)[1], NO_MOVES)
             if old.moves and old.moves[0].time + KEPT_S <= time:
+                self._close(series)
                 calm[series] = CalmMoves(old.reported, old.moves[1:])
+
+    # Open ledgers
+
+    def outline(self, series: int) -> VersionLedger:
+        """As `get`, but its `departed` may lack late samples. It may be written back with those unchanged."""
+        if opened := self._open.get(series):
+            return opened.ledger
+        ledger = self._with_calm_moves(series, self.written.get(series, BLANK))
+        if len(ledger.departed) > DEPARTED_MIN:
+            self._open[series] = _Open(ledger)
+        return ledger
+
+    def last_period(self, series: int, slot: int) -> InstancePeriod | None:
+        """Of an instance that has left."""
+        opened = self._opened(series)
+        if (at := opened.places.get(slot)) is None:
+            return None
+        return opened.later.get(at) or opened.ledger.departed[at]
+
+    def replace_last_period(self, series: int, period: InstancePeriod) -> None:
+        """The ledger must have been written since its last calm move."""
+        opened = self._opened(series)
+        opened.later[opened.places[period.slot]] = period
+        if series not in self._open:
+            self._complete(series, opened)
+
+    def _opened(self, series: int) -> _Open:
+        ledger = self.outline(series)
+        return self._open.get(series) or _Open(ledger)
+
+    def _complete(self, series: int, opened: _Open) -> VersionLedger:
+        if opened.later:
+            departed = list(opened.ledger.departed)
+            for at, period in opened.later.items():
+                departed[at] = period
+            opened.later = {}
+            self.written[series] = opened.ledger = replace(opened.ledger, departed=tuple(departed))
+        return opened.ledger
+
+    def _close(self, series: int) -> None:
+        if opened := self._open.pop(series, None):
+            self._complete(series, opened)
+
+    def completed(self) -> PackedStore[VersionLedger]:
+        """Returns `written`, with every late sample in it."""
+        for series, opened in self._open.items():
+            self._complete(series, opened)
+        return self.written
+
+    def tidy(self, time: float) -> None:
+        if time >= self._closes_at:
+            self.completed()
+            self._open, self._closes_at = {}, time + OPEN_S
+        self.written.tidy(time)
 
     # Whole ledgers
 
     def peek(self, series: int) -> VersionLedger:
         """Reads a ledger that is not likely to be read again soon. It is blank if there is none."""
+        if series in self._open:
+            return self.get(series)
         return self._with_calm_moves(series, self.written.peek(series))
 
     def _with_calm_moves(self, series: int, ledger: VersionLedger) -> VersionLedger:
@@ -103,17 +186,29 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         return replace(ledger, reported=min(ledger.reported, calm.reported))
 
     def get(self, series: int, /, default: VersionLedger = BLANK) -> VersionLedger:  # type: ignore[override]
-        return self._with_calm_moves(series, self.written.get(series, default))
+        ledger = self.outline(series) if series in self else default
+        return self._complete(series, opened) if (opened := self._open.get(series)) else ledger
 
     def __getitem__(self, series: int) -> VersionLedger:
-        return self.get(series) if series in self.calm else self.written[series]
+        return self.get(series) if series in self else self.written[series]
 
     def __setitem__(self, series: int, ledger: VersionLedger) -> None:
         """The ledger must be made from what a read has given."""
         self.calm.pop(series, None)
         self.written[series] = ledger
+        if (opened := self._open.get(series)) and opened.ledger.departed is ledger.departed:
+            opened.ledger = ledger
+        elif opened:
+            del self._open[series]
+
+    def put_away(self, series: int, ledger: VersionLedger) -> None:
+        """Writes it as bytes."""
+        self.calm.pop(series, None)
+        self._open.pop(series, None)
+        self.written.put_away(series, ledger)
 
     def __delitem__(self, series: int) -> None:
+        self._open.pop(series, None)
         if not self.calm.pop(series, None) or series in self.written:
             del self.written[series]
 

@@ -9,7 +9,7 @@ import math
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import History, changes, is_mere_repeat
-from galewatch.evidence.deploys.storage.ledger import BLANK, KEPT_S
+from galewatch.evidence.deploys.storage.ledger import KEPT_S
 from galewatch.evidence.deploys.updates.deploys import URGENTLY
 from galewatch.evidence.readings import Readings
 from galewatch.policy.world import Need
@@ -23,7 +23,7 @@ VERDICTS_A_TURN = 4
 def put_off(series: int, earlier_review_at: float, observations: Readings) -> None:
     """After a notice, which has asked for a review at once."""
     ledger, history = (
-        observations.histories.ledgers.get(series, BLANK),
+        observations.histories.ledgers.outline(series),
         observations.histories.by_series.get(series),
     )
     if history and history[-1].before is None and not is_mere_repeat(history):
@@ -53,7 +53,7 @@ def is_put_off(series: int, observations: Readings) -> bool:
     history = observations.histories.by_series.get(series)
     if not history or len(history) < 2 or history[-1].before is not None:
         return False
-    return observations.histories.ledgers.get(series, BLANK).review_at > observations.time
+    return observations.histories.ledgers.outline(series).review_at > observations.time
 
 
 def judge_again(series: int, observations: Readings) -> None:
@@ -62,12 +62,12 @@ def judge_again(series: int, observations: Readings) -> None:
     if not is_put_off(series, observations) or histories.rations.is_untouched(
         histories.partition_of(series), "verdicts", observations.time
     ):
-        histories.put(series, histories.ledgers.get(series, BLANK).due_by(URGENTLY))
+        histories.put(series, histories.ledgers.outline(series).due_by(URGENTLY))
 
 
 def hurry(series: int, observations: Readings) -> None:
     if is_put_off(series, observations):
-        observations.histories.put(series, observations.histories.ledgers.get(series, BLANK).due_by(URGENTLY))
+        observations.histories.put(series, observations.histories.ledgers.outline(series).due_by(URGENTLY))
 
 
 def hurry_if_failing(need: Need, observations: Readings) -> None:

@@ -225,27 +225,18 @@ class Deploys:
         """Takes a sample of an instance that has left. False if no more of that series are of any use."""
         if self._world.signal_of(series) not in self._symptom_signals:
             return False
-        ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
-        (slot,), instance_periods = (
-            self._observations.fleet_instances([self._world.instance_of(series)]),
-            ledger.departed,
-        )
-        at = len(instance_periods) - 1
-        while at >= 0 and instance_periods[at].slot != slot:
-            at -= 1
-        if at < 0 or time > (instance_period := instance_periods[at]).left + LATE_S:
+        ledgers, deploys = self._histories.ledgers, self._world.deploy_series_of(series)
+        (slot,) = self._observations.fleet_instances([self._world.instance_of(series)])
+        if (period := ledgers.last_period(deploys, slot)) is None or time > period.left + LATE_S:
             return False
-        if time - self._world.policy.unknown_after_s <= ts <= instance_period.left and not math.isnan(value):
-            sample = self._observations.numbers.fleet_number(series), variant, ts, value, position
-            instance_period = self.pasts.with_late_sample(instance_period, sample)
-            ledger = replace(
-                ledger, departed=(*instance_periods[:at], instance_period, *instance_periods[at + 1 :])
-            )
-            history = self._histories.by_series.get(deploys)
+        if time - self._world.policy.unknown_after_s <= ts <= period.left and not math.isnan(value):
+            ledger, history = ledgers.outline(deploys), self._histories.by_series.get(deploys)
             is_news = history and (ts <= history[-1].ts or not is_settled(history, time))
             if history and is_news and not self._can_wait_for_a_poll(deploys, history, time):
                 ledger = ledger.due_by(self._observations.time)
             self._histories.put(deploys, ledger)
+            sample = self._observations.numbers.fleet_number(series), variant, ts, value, position
+            ledgers.replace_last_period(deploys, self.pasts.with_late_sample(period, sample))
         return True
 
     def _can_wait_for_a_poll(self, series: int, history: History, time: float) -> bool:
@@ -263,7 +254,7 @@ class Deploys:
 
     def file_late_samples(self) -> None:
         """Before a new policy, whose tables may read them otherwise."""
-        for series in list(written := self._histories.ledgers.written):
+        for series in list(written := self._histories.ledgers.completed()):
             if any(period.late for period in written.peek(series).departed):
                 ledger = self._histories.ledgers[series]
                 filed = (self.pasts.opened(one).packed() if one.late else one for one in ledger.departed)
