@@ -170,7 +170,7 @@ def test_the_log_ends_at_a_hole_that_no_gate_could_cross(tmp_path):
 
 def test_a_disk_from_before_an_earlier_recovery_is_not_mixed_in(tmp_path):
     old, new = folder(tmp_path / "old", LOG), folder(tmp_path / "new", LOG[:15], lineage="c-1800000000")
-    found = salvaged(old, new)
+    found = salvage([Remains.read(old), Remains.read(new)], taken_over=1800000000)
     assert (found.last.index, [one.data for one in found.outdated]) == (15, [old])
 
 

@@ -5,7 +5,11 @@ import json
 import shutil
 from contextlib import contextmanager
 
+import pytest
+
+from galewatch.client import Client
 from galewatch.cluster.config import load_cluster
+from galewatch.errors import Unavailable
 from tests.cluster import Cluster, running_cluster, samples, webhook
 from tests.executor.receiver import page_key, running_receiver
 from tests.programs import eventually
@@ -39,6 +43,28 @@ def test_a_take_over_stops_the_old_members_even_if_all_of_them_ran_on(tmp_path):
             drain(new, "h21")
             assert "drill" not in new.said and not is_stopped(new)
         assert [call["target"] for call in target.executed] == ["h1", "h21"]
+
+
+def test_a_drill_at_an_address_in_the_originals_file_takes_none_of_its_orders(tmp_path):
+    with running_cluster(tmp_path / "old") as old:
+        succeeds("backup", old.folder / "data" / "n1", tmp_path / "backup")
+        with recovered_elsewhere(old, tmp_path / "backup", tmp_path) as drill:
+            succeeds("resume", "-c", drill.folder)
+            assert drill.http("POST", "/v1/stop", {}, token=old.access["token"])[0] == 401
+            # Even with a token that the drill takes, the client moves on.
+            stale = {"urls": {"n1": drill.access["urls"]["n1"]}, "token": drill.access["token"]}
+            (path := tmp_path / "client.json").write_text(json.dumps(stale))
+
+            async def stop():
+                async with Client(path, patience_s=3) as client:
+                    await client.call("POST", "/v1/stop", {})
+
+            with pytest.raises(Unavailable, match="a drill answers here"):
+                asyncio.run(stop())
+            urls = drill.access["urls"] | {"real": old.access["urls"]["n1"]}
+            path.write_text(json.dumps({"urls": urls, "token": old.access["token"]}))
+            succeeds("stop", "-c", path)
+            assert is_stopped(old) and not is_stopped(drill)
 
 
 def test_a_drill_writes_nothing_to_an_original_that_has_two_members_down(tmp_path):

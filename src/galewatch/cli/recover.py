@@ -16,7 +16,9 @@ from galewatch.cluster.folder import check_machines, client_token, parse_machine
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
 from galewatch.gate.state.sites import without_outlets
+from galewatch.log.archive import archive
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.ledger import Members
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
 from galewatch.recovery.logged import LoggedCluster, logged_in
@@ -80,7 +82,8 @@ def recover(
         bool | None,
         Option(
             "--revoke-tokens/--keep-tokens",
-            help="Whether all tokens end. With --yes alone, all do but the one in DIR's client.json.",
+            help="Whether all tokens end. With --yes alone, all do but the one in DIR's client.json, "
+            "which a drill replaces too.",
         ),
     ] = None,
     take_over: Annotated[
@@ -101,13 +104,15 @@ def recover(
             locks.enter_context(locked(path))
         remains = [Remains.read(path) for path in paths]
         old = _load(folder, remains)
-        found = salvage(remains)
+        found = salvage(remains, taken_over=0 if old.drill else old.generation)
         logged = logged_in(found)
         machines = _machines(folder, old, node, logged, found)
         tls = old.tls or not all(machine.on_loopback for machine in machines)
         typer.echo(_report(found, machines, logged))
-        was_drill = bool(old.drill) and found.generation >= old.generation
-        is_drill = (was_drill or bool(left_behind(found, machines))) if take_over is None else not take_over
+        # The record of a drill's purpose may have expired, or be only in its archive.
+        was_drill = found.is_drill or (bool(old.drill) and found.generation >= old.generation)
+        seems_drill = was_drill or bool(old.drill and found.drills) or bool(left_behind(found, machines))
+        is_drill = seems_drill if take_over is None else not take_over
         if is_drill or was_drill:
             typer.echo(_DRILL if is_drill else _FROM_A_DRILL)
         if not yes:
@@ -116,7 +121,10 @@ def recover(
             question = "A token that was revoked since then would work again. Revoke all, and make a new one?"
             revoke_tokens = typer.confirm(question, default=True)
         former = client_token(folder, old)
-        is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
+        # A drill may get an address that the original's clients still have, so by default it shares no token.
+        may_keep = revoke_tokens is False or (revoke_tokens is None and (was_drill or not is_drill))
+        is_kept = may_keep and operators_grant(former, old, found) is not None
+        revoke_tokens = revoke_tokens if may_keep else True
         token = former if is_kept else secrets.token_urlsafe(32)
         chart = (Chart.of(machines) or msgspec.UNSET) if node else old.chart
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
@@ -152,13 +160,21 @@ def _as_drill(cluster: Cluster, found: Salvage, logged: LoggedCluster) -> Cluste
     archives = found.ledger_at_end().archives
     addresses = {archives.current, *archives.former, cluster.archive, logged.settings.get("archive")}
     addresses.update(cluster.originals_archives or ())
+    members = found.members or Members([])
+    signs = {*(cluster.originals_signs or ()), *archive.signs_of(members)}
     return msgspec.structs.replace(
-        cluster, drill=True, actuator=None, pager=None, originals_archives=sorted(filter(None, addresses))
+        cluster,
+        drill=True,
+        actuator=None,
+        pager=None,
+        originals_archives=sorted(filter(None, addresses)),
+        originals_signs=sorted(signs),
     )
 
 
 def _as_take_over(cluster: Cluster) -> Cluster:
-    return msgspec.structs.replace(cluster, drill=msgspec.UNSET, originals_archives=msgspec.UNSET)
+    unset = msgspec.UNSET
+    return msgspec.structs.replace(cluster, drill=unset, originals_archives=unset, originals_signs=unset)
 
 
 def _load(folder: Path, remains: list[Remains]) -> Cluster:
@@ -198,6 +214,7 @@ def _report(found: Salvage, machines: list[Machine], logged: LoggedCluster) -> s
     lines += [
         f"Ignoring {one.data}, which is from before a later recovery or restore." for one in found.outdated
     ]
+    lines += [f"Ignoring {one.data}, which is a drill's." for one in found.drills]
     lines += [
         f"Lost: positions {first} to {last}, of which no sound copy is here." for first, last in found.holes
     ]

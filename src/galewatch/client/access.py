@@ -17,6 +17,8 @@ class Access(msgspec.Struct, frozen=True):
     token: str = ""
     """A file that is handed to people who sign in themselves has none."""
     ca: str | None = None
+    drill: int = 0
+    """The generation that a drill began, if this file is a drill's."""
 
     @classmethod
     def load(cls, path: Path) -> "Access":

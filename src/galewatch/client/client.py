@@ -32,6 +32,7 @@ PAGE_ROWS = 1000
 DOCTOR_S = 6.0
 """A gateway takes up to this long over its checks if something hangs."""
 GENERATION_HEADER = "Galewatch-Generation"
+DRILL_HEADER = "Galewatch-Drill"
 _IN_DOUBT = "The request may or may not have taken effect"
 _NAME_THE_HEAD = re.compile(r"/v1/(resume|release|hold|mode|actions|retry|incidents/[^/]+/[a-z]+)")
 _OF_ONE_GENERATION = re.compile(
@@ -466,6 +467,7 @@ class Client:
             raise _NotSent(f"client.json names no machine {machine}")
         url = self.access.urls[machine] + path
         headers = {"Authorization": f"Bearer {self.access.token}", **(headers or {})}
+        headers[DRILL_HEADER] = str(self.access.drill)
         session = self._single_use if connect_s else self._session
         timeout = aiohttp.ClientTimeout(connect=connect_s)
         try:
@@ -502,6 +504,8 @@ class Client:
             problem = msgspec.json.decode(answer, type=_Problem)
         except ValueError:  # A proxy answered, or the server did before any route saw the request.
             problem = _Problem("http", f"{response.status} {response.reason}")
+        if response.status == 421:
+            raise _NotSent(f"{machine}: {problem.message}")
         if response.status >= 500 or response.status in (408, 429):
             raise Unavailable(f"{machine}: {problem.message}")
         raise Rejected(response.status, problem.error, problem.message)

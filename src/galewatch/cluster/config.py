@@ -197,6 +197,8 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`recover` began this generation as a drill."""
     originals_archives: list[str] | msgspec.UnsetType = msgspec.UNSET
     """A drill only reads these. The log cannot say so, since a member archives before it has read the log."""
+    originals_signs: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """The objects by which a drill knows an archive of its original under any other address."""
     alertname: Literal["shared", "per_page"] | msgspec.UnsetType = msgspec.UNSET
     """How alerts are named for an Alertmanager whose receiver does not say. A cluster from 0.9.0 or earlier
     lacks it, and keeps the shared name that its routes match."""
@@ -211,6 +213,11 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def lineage(self) -> str:
         """Names one history. Data folders and witnesses carry it, so none from before a recovery is used."""
         return f"{self.id}-{self.generation}" if self.generation else self.id
+
+    @property
+    def drill_number(self) -> int:
+        """Tells a drill from its original, whose number is 0, and from other drills."""
+        return self.generation if self.drill else 0
 
     @property
     def first_token_digest(self) -> str:

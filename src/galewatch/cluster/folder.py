@@ -91,7 +91,7 @@ def write_client(folder: Path, cluster: Cluster, token: str) -> None:
         "token": token,
         "ca": "ca.pem" if cluster.tls else None,
     }
-    write_json(folder / "client.json", client)
+    write_json(folder / "client.json", client | ({"drill": cluster.drill_number} if cluster.drill else {}))
 
 
 def gateway_url(cluster: Cluster, machine: Machine) -> str:

@@ -43,7 +43,7 @@ from galewatch.gateway.backend.healing import Healer
 from galewatch.gateway.backend.issuer import Issuer
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.backend.stand_ins import keep_stand_ins
-from galewatch.gateway.http import bodies, connections
+from galewatch.gateway.http import bodies, connections, drills
 from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
 from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import (
@@ -96,6 +96,7 @@ async def serve(local_machine: LocalMachine) -> None:
             connections.counted,
             metrics.measured,
             as_json_errors,
+            drills.only_if_meant,
             openapi.with_known_parameters,
             with_current_tokens,
             bodies.bounded_answers,
@@ -159,7 +160,8 @@ def _express_routes(app: web.Application) -> dict[str, ExpressRoute]:
 
     async def handle(name: str, handler: Handler, request: web.Request) -> web.StreamResponse:
         start = time.monotonic()
-        response = await as_json_errors(request, functools.partial(with_current_tokens, handler=handler))
+        handler = functools.partial(with_current_tokens, handler=handler)
+        response = await as_json_errors(request, functools.partial(drills.only_if_meant, handler=handler))
         await name_generation(request, response)
         await ask_to_reconnect(request, response)
         app[metrics.METERS].note_request(name, response.status, time.monotonic() - start)

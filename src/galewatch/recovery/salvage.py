@@ -31,6 +31,7 @@ from galewatch.log.ledger.ledger import ORIGIN, Ledger, Members
 from galewatch.log.ledger.tokens import Tokens
 from galewatch.log.segment import Segment
 from galewatch.log.settings import LogSettings
+from galewatch.recovery import histories
 from galewatch.recovery.remains import Remains, entries_in, read_past_damage
 from galewatch_compat import old_folder
 
@@ -59,6 +60,10 @@ class Salvage:
     """Those that were used, the most complete first."""
     outdated: list[Remains]
     """Those from before an earlier recovery or restore, whose history is another."""
+    drills: list[Remains]
+    """Those that were left out because they are a drill's."""
+    is_drill: bool
+    """Every folder that holds a log is a drill's, so the sources are too."""
     sealed: Copies
     ledger: Ledger
     """As of the end of the sealed part."""
@@ -131,10 +136,9 @@ class Salvage:
         return [(start, stop - 1) for start, stop in zip(starts, stops, strict=True) if start < stop]
 
 
-def salvage(folders: list[Remains]) -> Salvage:
-    moments = [moment for remains in folders for moment in remains.at_each_start()]
-    generation = max(remains.generation() for remains in moments)
-    moments = [remains for remains in moments if remains.generation() == generation]
+def salvage(folders: list[Remains], taken_over: int = 0) -> Salvage:
+    history, of_drills = histories.choose(folders, taken_over)
+    moments, generation = history.moments, history.generation
     read_past_damage(moments)
     views = [(remains.latest(), remains) for remains in moments]
     views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
@@ -142,7 +146,9 @@ def salvage(folders: list[Remains]) -> Salvage:
     furthest: dict[Path, Remains] = {}
     for remains in moments:
         furthest.setdefault(remains.data, remains)
-    sources, outdated = list(furthest.values()), [other for other in folders if other.data not in furthest]
+    sources, unused = list(furthest.values()), [other for other in folders if other.data not in furthest]
+    outdated = [other for other in unused if other.data not in of_drills]
+    drills = [other for other in unused if other.data in of_drills]
     segments = _sound_segments(moments)
 
     def starting_at(index: int, old_gate: Path | None = None) -> Salvage:
@@ -151,7 +157,8 @@ def salvage(folders: list[Remains]) -> Salvage:
         tails = [remains.entries_after(ledger.last) for remains in moments]
         tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
         expired = max((one for one in map(Remains.expired, sources) if one.index <= index), default=Horizon())
-        return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, expired, old_gate)
+        whose = sources, outdated, drills, history.is_drill
+        return Salvage(*whose, sealed, ledger, tail, latest.members, generation, expired, old_gate)
 
     for seal in reversed(latest.attested.seals):
         if has_survived(seal, sources) and seal in (found := starting_at(seal.index)).seals:

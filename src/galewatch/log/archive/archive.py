@@ -5,7 +5,7 @@ Invariants:
   own disk, or a mount point without its mount, never passes for an archive.
 - A member removes its copy of something only after it has itself read the very same bytes back.
 - What an earlier archive holds stays readable, and is copied to the present one.
-- A drill writes nothing to its original's archives.
+- A drill writes nothing to its original's archives, under whatever address it is given them.
 - A note of a deletion proves no segment absent: a backup may have brought it back. Only a look does.
 
 Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
@@ -22,13 +22,14 @@ from galewatch.errors import Malformed, Unavailable
 from galewatch.log import segment
 from galewatch.log.archive import object_store
 from galewatch.log.archive.impatient_store import ImpatientStore
-from galewatch.log.archive.object_store import ObjectStore, OriginalsStore, check_address
+from galewatch.log.archive.object_store import DRILLS_CLAIM, DrillsStore, ObjectStore, check_address
 from galewatch.log.archive_setting import Archives
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.ledger import Members
 from galewatch.log.segment import Segment, Span
 from galewatch.log.storage.disk import Disk, read_file, replace_file
 
-__all__ = ["Archive", "check_address"]
+__all__ = ["Archive", "check_address", "signs_of"]
 
 T = TypeVar("T")
 
@@ -36,22 +37,27 @@ _SIGHTING_BYTES_MAX = 4096
 
 
 class Archive:
-    def __init__(self, archives: Archives, cluster: str, machine: str, originals: Sequence[str] = ()) -> None:
-        """`originals` are the addresses that a drill has from its original."""
+    def __init__(
+        self,
+        archives: Archives,
+        cluster: str,
+        machine: str,
+        originals: Sequence[str] = (),
+        originals_signs: Sequence[str] = (),
+    ) -> None:
+        """Only a drill has the last two: its original's addresses, and `signs_of` its members."""
         self.archives = archives
-        self._originals = originals
+        self._originals, self._originals_signs = originals, originals_signs
         self._cluster = cluster
         self._machine = machine
         self._stores: dict[str, ObjectStore] = {}
 
     @classmethod
     def of(cls, local_machine: LocalMachine, archives: Archives) -> "Archive":
-        return cls(
-            archives,
-            local_machine.cluster.id,
-            local_machine.machine.name,
-            local_machine.cluster.originals_archives or (),
-        )
+        cluster = local_machine.cluster
+        # A drill that 0.10.0 made was told of no signs.
+        signs = (cluster.originals_signs or signs_of(Members([]))) if cluster.drill else ()
+        return cls(archives, cluster.id, local_machine.machine.name, cluster.originals_archives or (), signs)
 
     def create(self) -> None:
         self._current().create()
@@ -289,9 +295,25 @@ class Archive:
 
     def _store(self, address: str) -> ObjectStore:
         if address not in self._stores:
-            store = ImpatientStore(object_store.connect(address, self._cluster, self._machine), address)
-            self._stores[address] = OriginalsStore(store, address) if address in self._originals else store
+            store: ObjectStore = ImpatientStore(
+                object_store.connect(address, self._cluster, self._machine), address
+            )
+            if self._originals or self._originals_signs:
+                store = DrillsStore(store, address, address in self._originals, self._is_originals)
+            self._stores[address] = store
         return self._stores[address]
+
+    def _is_originals(self, store: ObjectStore) -> bool:
+        """No drill writes a sighting of an earlier generation, or a member's sign before its claim."""
+        found = [name for name in self._originals_signs if store.size(name) is not None]
+        has_sighting = any(not name.startswith(_sign("")) for name in found)
+        return has_sighting or (bool(found) and store.size(DRILLS_CLAIM) is None)
+
+
+def signs_of(members: Members) -> list[str]:
+    """Returns the objects that these members leave in each archive that they use."""
+    sightings = [_sighting(generation, 0) for generation in (*members.forebears, members.generation)]
+    return [*sightings, *(_sign(member.name) for member in members.machines)]
 
 
 def _sign(machine: str) -> str:

@@ -7,7 +7,7 @@ import hashlib
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol, cast
 from urllib.parse import urlsplit
@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 FSTAB, MOUNTS = Path("/etc/fstab"), Path("/proc/self/mounts")
 RECONNECT_EVERY_S = 10.0
 """While a bucket fails, its keys are looked up again this often: they may have been renewed."""
+DRILLS_CLAIM = "drill"
+"""A drill's first object in an archive. Its members' signs follow, and may be named like the original's."""
 _URL = re.compile(r"s3://[\w.-]+(/.*)?|https?://([\w.-]+|\[[0-9a-f:.]+\])(:\d+)?/+[^/].*", re.IGNORECASE)
 
 
@@ -45,21 +47,39 @@ class ObjectStore(Protocol):
         """The number of the file system that holds them, if one of this machine's does."""
 
 
-class OriginalsStore:
-    """The archive of a drill's original, which refuses every write."""
+class DrillsStore:
+    """An archive as a drill uses it: it refuses every write to its original's.
 
-    def __init__(self, store: ObjectStore, address: str) -> None:
+    One place has many addresses, and a mount may change what an address leads to. So before each write it
+    looks at what the place holds.
+    """
+
+    def __init__(
+        self, store: ObjectStore, address: str, is_known: bool, is_originals: Callable[[ObjectStore], bool]
+    ) -> None:
+        """It `is_known` if the original's log names this very address."""
         self.size, self.read, self.device = store.size, store.read, store.device
+        self._store, self._is_known, self._is_originals = store, is_known, is_originals
         self._refusal = f"{address} is the original's archive, which a drill only reads: set another"
 
     def create(self) -> None:
-        raise Unavailable(self._refusal)
+        if self._is_known:
+            raise Unavailable(self._refusal)
+        self._store.create()  # It changes nothing in a place that is there.
 
     def put(self, name: str, data: bytes) -> None:
-        raise Unavailable(self._refusal)
+        self._refuse_the_originals()
+        if self.size(DRILLS_CLAIM) is None:
+            self._store.put(DRILLS_CLAIM, b"drill")
+        self._store.put(name, data)
 
     def delete(self, name: str) -> None:
-        raise Unavailable(self._refusal)
+        self._refuse_the_originals()
+        self._store.delete(name)
+
+    def _refuse_the_originals(self) -> None:
+        if self._is_known or self._is_originals(self._store):
+            raise Unavailable(self._refusal)
 
 
 def connect(address: str, cluster: str, machine: str) -> ObjectStore:
