@@ -7,12 +7,12 @@ A replacement also had no vote until it had copied all history, which for a mont
 
 ## The design
 
-Healing adds no new kind of change to the log. It starts the replacement that `machine replace` starts: a learner, then six voters, then five. That is safe whether or not the old member is dead, so everything new decides only when and by whom.
+Healing adds no new kind of change to the log. It starts the replacement that `machine replace` starts: a learner, and then two changes of one voter each ([in which order](bug-5051-a-newcomers-death-stops-three-members.md)). That is safe whether or not the old member is dead, so everything new decides only when and by whom.
 
 | Piece | Where | Rule |
 |---|---|---|
 | Who is lost | `log/raft/absences.py` | Each member counts a peer's silence, only while it has a working majority. Three voters must each have counted the whole delay. |
-| Who acts | `gateway/backend/healing.py` | The leader's gateway. It keeps no state, and each step follows from the log's members and the gates' list. |
+| Who acts | `gateway/backend/healing.py` | The leader's gateway. Each step follows from the log's members and the gates' list. |
 | The worker's new role | `node/role.py` | The worker reads the committed membership every 3 s, notes its role beside its witness file, and restarts its processes. |
 | When it votes | `log/raft/leader.py` | At the snapshot and the tail, if the leaver is down and three other disks hold all history. Otherwise after the whole copy, as before. |
 
@@ -58,8 +58,6 @@ Behind a fresh write it set its timer in the past, again and again, for up to 0.
 
 ## Limits
 
-- For the moment in which there are six voters, four must answer. If two members are dead and the newcomer dies just then, the log waits until one of the three returns.
 - Nothing checks that the chosen worker's disk is large enough. If it is not, `disk_full` pages.
 - A learner that dies, in a zone with no other worker, stays a learner until it returns, or until another replacement takes over.
-- A worker that has moved to another address is dialled at the old one by any member whose folder predates the move.
 - DIR is not a machine, and nothing updates it. `machine refresh` does.

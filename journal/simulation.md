@@ -79,7 +79,7 @@ The `system` scope also folds its log again with several shards and deciders. It
 |---|---|
 | `log`, `joining`, `retention` | The log alone: plain, with joined records, and with deletion |
 | `system` | Every process of every machine, judged by the checker |
-| `changes`, `healing`, `disasters`, `upgrades`, `discovery` | The same, with changing machines, lost members, a restore, an upgrade or a failing source |
+| `changes`, `healing`, `succession`, `disasters`, `upgrades`, `discovery` | The same, with changing machines, lost members, a newcomer that dies, a restore, an upgrade or a failing source |
 | `restores`, `signals` | Gates that are restored at random entries, under random policies |
 | `runbooks`, `rough-runbooks`, `holds` | Random ladders, label parameters, windows and holds |
 | `restraints` | The same, with several people's stops, vetoes, brakes for racks and senders that lag |

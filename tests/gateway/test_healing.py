@@ -7,7 +7,7 @@ import pytest
 from galewatch.cluster.config import Chart, Cluster, LocalMachine, Machine, load_cluster
 from galewatch.errors import InvalidInput
 from galewatch.gateway.backend import settings
-from galewatch.gateway.backend.healing import lost_members, to_replace, unlisted_successions
+from galewatch.gateway.backend.healing import Turns, ZoneWatch, lost_members, to_replace, unlisted_successions
 from galewatch.log.ledger.ledger import Members
 from galewatch.node.role import can_be_promoted
 from galewatch.policy.schema import Policy
@@ -29,6 +29,27 @@ def test_a_replacement_gives_way_only_if_its_learner_is_lost():
     assert to_replace(JOINING, ["n1", "n2"]) == []
     assert to_replace(Members(JOINING.machines, None, "n1"), ["n1", "n2", "n6"]) == []
     assert to_replace(JOINING, ["n2", "n6"]) == [VOTERS[1]]
+
+
+def test_workers_that_get_nowhere_keep_no_other_from_its_turn():
+    spares = [SPARE, Machine("n11", "b", 40, 0, False), Machine("n7", "b", 60, 1, False)]
+    turns, learner, tried = Turns(), None, []
+    for _ in range(4):
+        turns.note(learner)
+        member, learner = turns.choose(VOTERS[:2], [one for one in spares if one != learner])
+        tried.append((member.name, learner.name))
+    assert tried == [("n1", "n6"), ("n1", "n11"), ("n2", "n7"), ("n1", "n6")]
+
+
+@pytest.mark.parametrize(
+    ("looks", "has_waited"),
+    [("++++++", True), ("++-+++", True), ("------+++++", False), ("+++--+++", False), ("---++++++", True)],
+)
+def test_a_member_has_the_whole_delay_from_when_its_zone_answers(looks, has_waited):
+    watch = ZoneWatch()
+    for number, look in enumerate(looks):
+        watch.note({"n1": look == "+"}, now := 2.0 * number)
+    assert watch.has_waited("n1", 10, now) == has_waited
 
 
 def test_the_gates_list_a_successor_only_once_its_forerunner_has_no_vote():

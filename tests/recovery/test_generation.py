@@ -101,6 +101,15 @@ def test_a_copy_at_other_addresses_stops_once_and_logs_where_it_is():
     assert len(stops(stage.converge())) == 1
 
 
+def test_a_copy_of_a_healed_cluster_lists_a_successor_only_as_a_member():
+    stage = stopped_stage()
+    move(stage, "abc")
+    for member in stage.members.values():
+        member.state.configured[0] = member.state.configured[0].as_worker()
+    ((_, record),) = stops(stage.converge())
+    assert [(one.name, one.holds_log) for one in record.machines] == [(name, True) for name in "abcde"]
+
+
 def test_a_minority_at_other_addresses_stops_nothing():
     stage = stopped_stage()
     move(stage, "ab")

@@ -300,11 +300,6 @@ class LocalMachine:
         machine = self.machine.as_member() if self.promotion.exists() else self.machine.as_worker()
         return replace(self, machine=machine)
 
-    def locate(self, machine: Machine) -> Machine:
-        """This folder's address for a machine wins over the one in the log."""
-        located = next((listed for listed in self.cluster.machines if listed.name == machine.name), machine)
-        return located.as_member() if machine.holds_log else located
-
     @property
     def promotion(self) -> Path:
         """Exists while this worker is a member of the log. A recovery chooses the members afresh."""

@@ -20,7 +20,10 @@ class RosterFile(msgspec.Struct, frozen=True):
 
     @property
     def retired_names(self) -> set[str]:
-        return {machine.name for machine in self.retired} - {machine.name for machine in self.machines}
+        """Those that are gone, and former members whose names now belong to workers."""
+        members = {one.name for one in self.machines if one.holds_log}
+        workers = {one.name for one in self.machines} - members
+        return {one.name for one in self.retired if one.holds_log or one.name not in workers} - members
 
 
 def read(local_machine: LocalMachine) -> RosterFile:
@@ -44,17 +47,36 @@ def members(local_machine: LocalMachine, listed: RosterFile | None = None) -> li
     listed, own = listed or read(local_machine), local_machine.machine
     retired = listed.retired_names
     known = [member for member in local_machine.cluster.log_machines if member.name not in retired]
-    known += [local_machine.locate(machine) for machine in (*listed.machines, own) if machine.holds_log]
-    return list(dict.fromkeys(known))
+    known += [locate(local_machine, one, listed) for one in (*listed.machines, own) if one.holds_log]
+    return list({member.name: member for member in known}.values())
 
 
-def locate(local_machine: LocalMachine, machine: Machine) -> Machine:
-    """As `LocalMachine.locate`, unless the log retired the folder's entry and has that worker again.
+def locate(local_machine: LocalMachine, machine: Machine, listed: RosterFile | None = None) -> Machine:
+    """Returns where to dial a machine that the log names. Every process goes by this, for every role.
+
+    A folder may know it at another address, such as a proxy's. That counts until the log has retired it.
+    """
+    in_folder = next((one for one in local_machine.cluster.machines if one.name == machine.name), machine)
+    in_folder = msgspec.structs.replace(in_folder, holds_log=machine.holds_log)
+    if in_folder == machine or is_outdated(local_machine, in_folder, listed or read(local_machine)):
+        return machine
+    return in_folder
+
+
+def is_outdated(local_machine: LocalMachine, in_folder: Machine, listed: RosterFile) -> bool:
+    """Whether the log has had the folder's entry, in either role, and no longer has.
 
     A copy of the cluster starts with the original's list, which has this machine at another address.
     """
-    in_folder = local_machine.locate(machine)
-    if in_folder == machine or machine.holds_log:
-        return in_folder
-    listed = read(local_machine)
-    return machine if in_folder in listed.retired and local_machine.machine in listed.machines else in_folder
+
+    def is_among(machine: Machine, entries: list[Machine]) -> bool:
+        return machine.as_worker() in entries or machine.as_member() in entries
+
+    is_retired = is_among(in_folder, listed.retired) and not is_among(in_folder, listed.machines)
+    return is_retired and is_among(local_machine.machine, listed.machines)
+
+
+def successors(local_machine: LocalMachine, listed: RosterFile) -> list[str]:
+    """Returns the listed members that are none in the folder. A list that has any shows that a log exists."""
+    founders = {member.name for member in local_machine.cluster.log_machines}
+    return [one.name for one in listed.machines if one.holds_log and one.name not in founders]

@@ -292,7 +292,7 @@ class GateClient:
                 xxhash.xxh32_intdigest((here.name + gate.name).encode()),
             )
 
-        return sorted(map(self._local_machine.locate, members), key=distance)
+        return sorted((roster.locate(self._local_machine, one) for one in members), key=distance)
 
     def _link(self, member: Machine, port: Port = Port.GATE) -> Link:
         if (member, port) not in self._links:

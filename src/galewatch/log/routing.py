@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import LocalMachine, Port
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.entries import Kind
@@ -66,11 +66,10 @@ class Router:
         self.machines = {machine.name: machine for machine in local_machine.cluster.log_machines}
         """Every machine that has been known to hold the log."""
         self._local_machine = local_machine
-        self._retired: set[str] = set()
+        self._links: dict[tuple[str, str], Link] = {}
         self._read_roster()
         self.former = set(self._retired)
         """Those of them that have been replaced, going by the members that last heard a leader."""
-        self._links: dict[tuple[str, str], Link] = {}
         self._route: _Route | None = None
         self._flights: dict[_Flight, None] = {}
         self._views: dict[str, api.LeaderView] = {}
@@ -92,31 +91,36 @@ class Router:
         return self._links[name, lane]
 
     def _read_roster(self) -> None:
-        listed = roster.read(self._local_machine)
-        self._retired = listed.retired_names
-        for member in roster.members(self._local_machine, listed):
-            self.machines.setdefault(member.name, member)
+        self._listed = roster.read(self._local_machine)
+        self._retired = self._listed.retired_names
+        for member in roster.members(self._local_machine, self._listed):
+            known = self.machines.setdefault(member.name, member)
+            if known != member and roster.is_outdated(self._local_machine, known, self._listed):
+                self._move(member)
+
+    def _move(self, machine: Machine) -> None:
+        self.machines[machine.name] = machine
+        for key in [key for key in self._links if key[0] == machine.name]:
+            self._links.pop(key).close()
 
     def _believed(self) -> dict[str, api.LeaderView]:
         """A member that has lost its disk lists nobody, and so objects to nobody."""
         lists = {name: {one.name for one in view.members.machines} for name, view in self._views.items()}
-        unheard = len(self.machines.keys() - self._views.keys() - self._unreachable)
+        # Machines that this one has seen retired have no say, for one another or against a member.
+        voters = lists.keys() - self._retired
+        unheard = len(self.machines.keys() - self._retired - self._views.keys() - self._unreachable)
 
         def is_member(name: str) -> bool:
-            # Machines that this one has seen retired cannot vouch for one another.
-            voters = lists.keys() - self._retired if name in self._retired else lists.keys()
             against = sum(bool(lists[voter]) and name not in lists[voter] for voter in voters)
             return len(voters) - against > against + unheard
 
         return {name: view for name, view in self._views.items() if is_member(name)}
 
     def _learn(self, view: api.LeaderView) -> None:
-        for machine in map(self._local_machine.locate, view.members.machines):
+        for named in view.members.machines:
+            machine = roster.locate(self._local_machine, named, self._listed)
             if self.machines.setdefault(machine.name, machine) != machine and view.leader:
-                # An operator has corrected a learner's address.
-                self.machines[machine.name] = machine
-                for key in [key for key in self._links if key[0] == machine.name]:
-                    self._links.pop(key).close()
+                self._move(machine)  # A learner's address was corrected, or a member's name is in use again.
 
     def close(self) -> None:
         for asker in self._askers.values():

@@ -26,7 +26,7 @@ from galewatch.node.children import Child, ChildGroup
 from galewatch.node.gate_parts import PartHost
 from galewatch.node.lookout import WorkerRewindDetector
 from galewatch.node.peers import ASK_EVERY_S, PeerMachines
-from galewatch.node.role import can_be_promoted, until_role_changes
+from galewatch.node.role import can_be_promoted, look_for_successors, until_role_changes
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.node.vouching import keep_vouching
 from galewatch.recovery import install
@@ -51,6 +51,7 @@ async def serve(local_machine: LocalMachine) -> None:
         await releases.require_no_old_cluster(local_machine)
         install.prepare(local_machine)
         old_folder.check(local_machine)
+        await look_for_successors(local_machine)
         await _until_signal(_supervise(dataclasses.replace(local_machine, instance=secrets.token_hex(8))))
         if local_machine.cluster.is_chart_worker(local_machine.machine.name):
             from galewatch.node import pod

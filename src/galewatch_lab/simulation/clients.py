@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from galewatch.client.access import Access
 from galewatch.client.client import GENERATION_HEADER
+from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch_lab.check.api import Decision, Host, Inventory, Patch, Service, Tenant, batch_digest
 from galewatch_lab.check.checks.live import ACTION_END_S
@@ -95,6 +96,9 @@ class Clients:
         if inventory != INVENTORY or self._timeline.chance(0.5):
             self._writers.append(spawn(self._churn("churn" + suffix)))
         self._readers = [spawn(self._follow()), spawn(self._probe())]
+
+    def find_at(self, moved: Machine) -> None:
+        self._access.urls[moved.name] = f"http://{moved.host}:{moved.port}"
 
     def cancel(self) -> None:
         for task in *self._writers, *self._readers:

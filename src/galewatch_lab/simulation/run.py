@@ -31,6 +31,7 @@ from galewatch_lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch_lab.simulation.sandbox import narrating
 from galewatch_lab.simulation.sites import run_with_sites
 from galewatch_lab.simulation.stage import PROGRESS_S, Stage
+from galewatch_lab.simulation.succession import Succession
 from galewatch_lab.simulation.system_stage import SystemStage, system_stage
 from galewatch_lab.simulation.teams import run_with_teams
 from galewatch_lab.simulation.timeline import Broken, Timeline
@@ -47,6 +48,7 @@ class Scope(enum.StrEnum):
     SYSTEM = "system"
     CHANGES = "changes"
     HEALING = "healing"
+    SUCCESSION = "succession"
     DISASTERS = "disasters"
     UPGRADES = "upgrades"
     DISCOVERY = "discovery"
@@ -168,7 +170,7 @@ def _describe(timeline: Timeline, error: Exception) -> str:
 
 async def _tell(stage: Stage, scope: Scope) -> None:
     timeline, nemesis = stage.timeline, Nemesis(stage)
-    if scope is Scope.HEALING:
+    if scope in (Scope.HEALING, Scope.SUCCESSION):
         assert isinstance(stage, SystemStage)
         add_spares(stage)
     for machine in stage.configured:
@@ -184,6 +186,10 @@ async def _tell(stage: Stage, scope: Scope) -> None:
     elif scope is Scope.HEALING:
         assert isinstance(stage, SystemStage)
         await Healing(stage, nemesis).lose_some_members()
+        stage.storm_s = _LAST_STORM_S
+    elif scope is Scope.SUCCESSION:
+        assert isinstance(stage, SystemStage)
+        await Succession(stage, nemesis).lose_a_newcomer()
         stage.storm_s = _LAST_STORM_S
     elif scope is Scope.UPGRADES:
         assert isinstance(stage, SystemStage)

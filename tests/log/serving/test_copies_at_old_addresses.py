@@ -62,3 +62,35 @@ def test_a_write_goes_to_the_original_whoever_answers_first(tmp_path, seed):
     with asyncio.Runner(loop_factory=Loop) as runner, contextlib.suppress(Unavailable):
         runner.run(router.call(api.Write(Kind.STOP, b"x", []), True, api.PATIENCE_S))
     assert written == up[:1]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_replaced_members_that_return_outvote_no_present_one(tmp_path, seed):
+    dice = random.Random(seed)
+    members = [Machine(f"new{m.zone}", m.host, 20 + m.zone, m.zone, True) for m in MACHINES]
+    cluster = Cluster(1, "test", [*MACHINES, WORKER], "token", "secret", False)
+    local_machine = LocalMachine(tmp_path, cluster, WORKER, tmp_path)
+    roster.write(local_machine, roster.RosterFile(9, [*members, WORKER], retired=MACHINES))
+    up, written = [one.name for one in dice.sample(members, dice.randint(3, 5))], []
+    old_view = api.LeaderView(7, dice.choice([None, MACHINES[0].name]), Members(MACHINES), None)
+
+    def link(name, _):
+        async def view(*_):
+            await asyncio.sleep(dice.uniform(0, 0.4))
+            if not name.startswith("new"):
+                return old_view
+            if name not in up:
+                raise Unavailable("down")
+            return api.LeaderView(3, up[0], Members(members), None)
+
+        def write(*_):
+            written.append(name)
+            return asyncio.ensure_future(asyncio.sleep(0, api.FromLeader(appended=Appended(1, []))))
+
+        return SimpleNamespace(call=view, start=write)
+
+    router = routing.Router(local_machine)
+    router.link = link
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(router.call(api.Write(Kind.STOP, b"x", []), True, api.PATIENCE_S))
+    assert written == up[:1]

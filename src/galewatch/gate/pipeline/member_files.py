@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 import uvloop
 
 from galewatch.capture import Parts
+from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.gate import api
 from galewatch.gate.history.files import Files, unpack
@@ -30,7 +31,7 @@ class MemberFiles(Files):
         super().__init__(local_machine.data)
         self._is_member = member.name == local_machine.machine.name
         self._gate, self._loop = (
-            Link(local_machine, local_machine.locate(member), Port.GATE),
+            Link(local_machine, roster.locate(local_machine, member), Port.GATE),
             uvloop.new_event_loop(),
         )
         threading.Thread(target=self._loop.run_forever, daemon=True).start()

@@ -198,10 +198,9 @@ async def _retired_by_others(
 ) -> list[Machine]:
     """Retired entries that this machine's roster lacks, as after a start with an empty data folder.
 
-    Without them, an old bundle's address for a worker that has moved would pass for a proxy's, and win.
+    Without them, an old bundle's address for a machine that has moved would pass for a proxy's, and win.
     """
-    workers = (one for one in own.machines if not one.holds_log)
-    if own.index and all(roster.locate(local_machine, one) == one for one in workers):
+    if own.index and all(roster.locate(local_machine, one, own) == one for one in own.machines):
         return []
     told = await supervisors.ask([one for one in own.machines if one.holds_log], supervisor_api.STATUS, None)
     heard = [one for status in told.values() if status.roster for one in status.roster.retired]

@@ -68,7 +68,8 @@ def opening_entries(
         return []
     if not moved:
         return beginning(members, RESTORED, now, [])
-    workers = [machine for machine in configured if not machine.holds_log]
+    # The folder may still call a member a worker, if healing has promoted it.
+    workers = [one for one in configured if not one.holds_log and not members.votes(one.name)]
     return beginning(msgspec.structs.replace(members, voters=voters), MOVED, now, voters + workers)
 
 

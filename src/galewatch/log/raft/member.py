@@ -64,11 +64,15 @@ class Member:
         clock: ClockSource,
         rng: random.Random,
         settings: LogSettings,
+        successors: Sequence[str] = (),
     ) -> None:
-        """Those of `founders` that hold the log are the members until the log itself says otherwise."""
+        """Those of `founders` that hold the log are the members until the log itself says otherwise.
+
+        `successors` are other machines that are known to have become members since.
+        """
         self.store = Store(disk, Witness(witness_disk, name, cluster), cluster, settings)
         self.state = MemberState(name, founders, self.store, clock, rng, settings)
-        self._rejoin = Rejoin(self.state, may_found=not parse_lineage(cluster)[1])
+        self._rejoin = Rejoin(self.state, not parse_lineage(cluster)[1], successors)
         self._election = Election(self.state, self._rejoin)
         self._relay = Relay(self.state)
         self._race = Race(self.state)
@@ -267,7 +271,7 @@ class Member:
 
     def receive(self, message: Message) -> None:
         self._read_clock()
-        self._absences.hear(message.sender)
+        self._absences.hear(message)
         match message:
             case messages.Inquiry():
                 self.state.send(message.sender, self._on_inquiry(message))

@@ -12,13 +12,14 @@ Every start begins with an inquiry. Until the reports admit it, the member neith
   reported, and as its own witness remembers. One that has lost its witness goes by all the others'.
 
 After `recover`, nothing founds the cluster: its log exists, and may be on its way. An empty one would know
-of no stop, and of no revoked token.
+of no stop, and of no revoked token. Nor does anything once a founder is known to have a successor.
 
 In each case the member takes the highest term reported, and counts its vote in that term as spent.
 """
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import Forward, Inquiry, InquiryReply, LogEnd
@@ -55,9 +56,9 @@ class Starts:
 
 
 class Rejoin:
-    def __init__(self, state: MemberState, may_found: bool) -> None:
+    def __init__(self, state: MemberState, may_found: bool, successors: Sequence[str] = ()) -> None:
         self._state = state
-        self._may_found = may_found
+        self._may_found, self._successors = may_found, successors
         self.incarnation = state.rng.getrandbits(63)
         self.starts = Starts(self.incarnation)
         self.admitted = False
@@ -99,6 +100,11 @@ class Rejoin:
             return (
                 "the recovered log, which no member that has answered holds. Are their volumes mounted? "
                 "If it was never copied, put DIR/recovered into each member's data folder, and restart them"
+            )
+        if self._successors and self._all_seem_empty():
+            return (
+                f"a member that holds the log, which has passed to {', '.join(self._successors)}. If this "
+                "machine was replaced, stop it. If their disks are lost, run `galewatch recover`"
             )
         if not is_new and self._reports and self._all_seem_empty():
             return (
@@ -142,7 +148,7 @@ class Rejoin:
             store.tail.end,
             leads=state.leader == state.name,
             intact=intact,
-            may_have_held_entries=store.may_have_held_entries,
+            may_have_held_entries=self._knows_of_entries(),
             remembers=intact or self._remembers(),
             seen=self._seen.get(inquiry.sender, _NOTHING),
             members=state.members,
@@ -195,9 +201,12 @@ class Rejoin:
     def _remembers(self) -> bool:
         return self._state.store.holds_entries or self._state.store.witness_record is not None
 
+    def _knows_of_entries(self) -> bool:
+        return self._state.store.may_have_held_entries or bool(self._successors)
+
     def _seems_new(self) -> bool:
         peers = (report.may_have_held_entries for report in self._reports.values())
-        return not self._state.store.may_have_held_entries and not any(peers)
+        return not self._knows_of_entries() and not any(peers)
 
     def _all_seem_empty(self) -> bool:
         return not self._state.store.holds_entries and all(r.end == _NOTHING for r in self._reports.values())

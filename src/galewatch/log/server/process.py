@@ -19,6 +19,7 @@ from typing import NoReturn
 
 import msgspec
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Expired, InvalidInput, Unavailable
 from galewatch.log import api, messages
@@ -104,8 +105,10 @@ class _Process:
             time,
             random.SystemRandom(),
             settings,
+            roster.successors(local_machine, roster.read(local_machine)),
         )
         self._local_machine = local_machine
+        self._read_roster()
         self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
@@ -283,6 +286,8 @@ class _Process:
     async def _introduce(self) -> NoReturn:
         while True:
             await asyncio.sleep(_INTRODUCTION_S)
+            self._read_roster()
+            self._drop_outdated_links()
             for machine in self._member.members.machines:
                 if machine.name != self._local_machine.machine.name and (
                     link := self._link(machine.name, "control")
@@ -334,12 +339,27 @@ class _Process:
                 self._links.pop((name, lane)).close()
 
     def _machine(self, name: str) -> Machine | None:
+        listed = self._listed
         known = (
-            *self._local_machine.cluster.machines,
             *self._member.members.machines,
             *self._introduced.values(),
+            *listed.machines,
+            *self._local_machine.cluster.machines,
         )
-        return next((machine for machine in known if machine.name == name), None)
+        # A member that has been away may have a name at an address that is retired.
+        named = [machine for machine in known if machine.name == name]
+        named.sort(key=lambda machine: roster.is_outdated(self._local_machine, machine, listed))
+        return roster.locate(self._local_machine, named[0].as_member(), listed) if named else None
+
+    def _read_roster(self) -> None:
+        """An address that the log has retired is no sign that this cluster is a copy at other addresses."""
+        local_machine = self._local_machine
+        self._listed = listed = roster.read(local_machine)
+        self._member.state.configured = [
+            one
+            for one in local_machine.cluster.machines
+            if not roster.is_outdated(local_machine, one, listed)
+        ]
 
     def _on_address(self, machine: Machine) -> None:
         self._introduced[machine.name] = machine
