@@ -53,7 +53,7 @@ class Scene:
             if name in self._tasks:
                 self._tasks[name].cancel()
             local_machine = SimpleNamespace(
-                cluster=SimpleNamespace(id="test", archive=None, originals_archives=[]),
+                cluster=SimpleNamespace(id="test", archive=None, originals_archives=[], drill=False),
                 machine=SimpleNamespace(name=name, zone=zone),
             )
             member, propose = self.stage.members[name], partial(self._propose, name)

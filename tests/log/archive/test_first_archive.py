@@ -24,7 +24,8 @@ def test_an_address_with_a_key_is_neither_logged_nor_shown(address, is_used, cap
         stage, proposed = Stage.running(3), []
         member, machine = stage.members[stage.leader], SimpleNamespace(name=stage.leader, zone=0)
         local_machine = SimpleNamespace(
-            cluster=SimpleNamespace(id="test", archive=address, originals_archives=[]), machine=machine
+            cluster=SimpleNamespace(id="test", archive=address, originals_archives=[], drill=False),
+            machine=machine,
         )
         archiver = Archiver(
             local_machine, member, stage.disks[stage.leader], member.state.settings, proposed.append

@@ -79,7 +79,7 @@ def leaders_archiver(monkeypatch, bucket, log):
     for module in archiver, sightings:
         monkeypatch.setattr(module, "LOOK_EVERY_S", 0.01)
     local_machine = SimpleNamespace(
-        cluster=SimpleNamespace(id="c", archive=None, originals_archives=[]),
+        cluster=SimpleNamespace(id="c", archive=None, originals_archives=[], drill=False),
         machine=SimpleNamespace(name="n1", zone=0),
     )
     ledger = SimpleNamespace(archives=Archives("s3://refusing", 1, created=True))

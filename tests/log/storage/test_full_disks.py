@@ -128,7 +128,7 @@ def test_an_archive_can_be_taken_into_use_long_after_the_last_commit(tmp_path):
         stage.write(msgspec.msgpack.encode(ArchiveChange("set", str(tmp_path), position)), kind=Kind.ARCHIVE)
         stage.run(5)
         proposed, settings = [], replace(stage.settings, archive_retry_s=0.01)
-        cluster = SimpleNamespace(id="test", archive=None, originals_archives=[])
+        cluster = SimpleNamespace(id="test", archive=None, originals_archives=[], drill=False)
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
             running = []
             for name, member in stage.members.items():
