@@ -33,6 +33,7 @@ from galewatch_compat.from_0_9.rows import forget_inferences
 from galewatch_compat.from_0_9.sources import give_source_to_unnamed_site
 from galewatch_compat.from_0_9.surveys import name_surveyed_targets
 from galewatch_compat.from_0_9.undated_notices import make_holes_of_undated_notices
+from galewatch_compat.from_0_10.severities import note_severities_told
 from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
 
 Plain = dict[str, Any]
@@ -141,6 +142,7 @@ def _from_0_9_0(state: Plain) -> None:
 
 def _from_0_10_0(state: Plain) -> None:
     drop_working_state(state)
+    note_severities_told(state["memory"])
 
 
 def _state_of_case(case: Plain) -> Plain:

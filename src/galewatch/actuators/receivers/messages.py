@@ -19,6 +19,10 @@ def most_severe(each: Iterable[Mapping[str, str]]) -> str:
     return min({details.get("severity", SEVERITIES[0]) for details in each}, key=SEVERITIES.index)
 
 
+def is_more_severe(severity: str, than: str) -> bool:
+    return SEVERITIES.index(severity) < SEVERITIES.index(than)
+
+
 def episode_name(cluster: str, generation: int, number: int) -> str:
     return f"{cluster}/{generation}/{number}"
 

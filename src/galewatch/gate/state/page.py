@@ -26,6 +26,8 @@ class Told(NamedTuple):
     """The kinds of page that it has named there, and still replaces."""
     since: float
     """The steady time at which it last notified anyone there."""
+    severity: str
+    """The highest that it has notified anyone there of, and still replaces."""
 
 
 class Page(msgspec.Struct, frozen=True):

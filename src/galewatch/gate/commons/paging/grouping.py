@@ -16,7 +16,7 @@ from functools import reduce
 
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.messages import most_severe
+from galewatch.actuators.receivers.messages import SEVERITIES, is_more_severe, most_severe
 from galewatch.gate.commons.paging.listing import PageList
 from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.commons.paging.sources import TARGETS_NAMED_MAX, PageSources
@@ -40,6 +40,12 @@ def shared_labels(each: Iterable[Labels]) -> Labels:
     return reduce(
         lambda kept, labels: {name: text for name, text in kept.items() if labels.get(name) == text}, each
     )
+
+
+def _still_told(was: Told, now: Told) -> Told:
+    """What has gone is news again if it returns."""
+    kinds = tuple(kind for kind in now.kinds if kind in was.kinds)
+    return Told(kinds, was.since, max(was.severity, now.severity, key=SEVERITIES.index))
 
 
 class IncidentPages:
@@ -82,9 +88,13 @@ class IncidentPages:
         by_receiver = self._listing.replaced.get(incident, {})
         return {key for by_kind in by_receiver.values() for keys in by_kind.values() for key in keys}
 
-    def kinds_at(self, incident: int, name: str) -> tuple[str, ...]:
-        """Returns the kinds of page for which an incident's page stands in at a receiver."""
-        return tuple(sorted(self._listing.replaced.get(incident, {}).get(name, ())))
+    def to_tell(self, incident: int, name: str) -> Told:
+        """Returns what an incident's page would tell a receiver now. It has no kinds if it replaces none."""
+        by_kind, pages = self._listing.replaced.get(incident, {}).get(name, {}), self._listing.pages
+        details = [pages[key].details for keys in by_kind.values() for key in keys]
+        return Told(
+            tuple(sorted(by_kind)), self._clock.steady, most_severe(details) if details else SEVERITIES[-1]
+        )
 
     # The incidents' own pages
 
@@ -124,9 +134,7 @@ class IncidentPages:
             self.stir(page.incident)
         summary, details = self._worded(page.incident, replaced)
         told = {
-            name: was._replace(
-                kinds=tuple(kind for kind in self.kinds_at(page.incident, name) if kind in was.kinds)
-            )
+            name: _still_told(was, self.to_tell(page.incident, name))
             for name, was in page.told.items()
             if name in page.sent_to
         }
@@ -136,7 +144,8 @@ class IncidentPages:
         return [self._listing.pages[key] for key in sorted(self.replaced_keys(incident))]
 
     def _has_news(self, page: Page, name: str) -> bool:
-        return not set(self.kinds_at(page.incident, name)).issubset(page.told[name].kinds)
+        was, now = page.told[name], self.to_tell(page.incident, name)
+        return is_more_severe(now.severity, was.severity) or not set(now.kinds).issubset(was.kinds)
 
     def _misleads(self, page: Page, replaced: list[Page]) -> bool:
         """Tells whether a receiver that routes by labels may have been given one that some member lacks."""
@@ -155,19 +164,20 @@ class IncidentPages:
 
     def _raise(self, incident: int, earlier: Page | None) -> None:
         """A trigger for an open episode notifies nobody at PagerDuty. So a receiver there gets a new episode
-        for a new kind of page, unless it has only just been paged."""
+        for a more severe page, and for a new kind of page unless it has only just been paged."""
         clock, about, replaced = self._clock, incident_key(incident), self._replaced_pages(incident)
         names = sorted(self._listing.replaced[incident])
-        told = {name: Told(self.kinds_at(incident, name), clock.steady) for name in names}
+        told = {name: self.to_tell(incident, name) for name in names}
         receivers = tuple(name for name in names if name != PAGER)
         owed, kept = set(receivers), {}
         if last := self._listing.pages.get(about.text):
             owed.update(last.owed)
         for name, episode in earlier.incidents.items() if earlier else ():
             if earlier and name in earlier.receivers and name in told:
-                has_news, since = self._has_news(earlier, name), earlier.told[name].since
-                if not has_news or clock.steady - since < SAME_ALARM_S:
-                    kept[name], told[name] = episode, told[name]._replace(since=since)
+                has_news, was = self._has_news(earlier, name), earlier.told[name]
+                is_looking = clock.steady - was.since < SAME_ALARM_S
+                if not has_news or (is_looking and not is_more_severe(told[name].severity, was.severity)):
+                    kept[name], told[name] = episode, told[name]._replace(since=was.since)
                 if not (has_news or name in earlier.owed):
                     owed.remove(name)
         generation, number = self._listing.new_episode()

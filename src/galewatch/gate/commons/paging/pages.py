@@ -9,8 +9,9 @@ A standing page is never dropped. Once `STANDING_MAX` stand, each further cause 
 which there is one for each first word of a key: `more failed`, `more unknown`.
 
 The pager gets every page. A receiver gets those that it matches for any one source, so a source that matches
-a further receiver raises its page again at once, whether it has joined or was given other labels. Where a
-page names only members of one incident, `grouping.py` sends the incident's page in its place.
+a further receiver raises its page again at once, whether it has joined or was given other labels. So does
+one that is more severe than all that a receiver has. Where a page names only members of one incident,
+`grouping.py` sends the incident's page in its place.
 
 A page speaks only of the sources that it has now. When one leaves, the next review words the page afresh.
 """
@@ -19,6 +20,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from galewatch.actuators.receivers.messages import is_more_severe, most_severe
 from galewatch.actuators.receivers.setting import Receiver, place_of
 from galewatch.gate.commons.paging.grouping import AGAIN_FIRST_S, SAME_ALARM_S, IncidentPages, shared_labels
 from galewatch.gate.commons.paging.listing import KEPT_S, PageList, joining_an_episode
@@ -26,7 +28,7 @@ from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.commons.paging.sources import PageSources
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.leftovers import UNRECORDED, Episode, Leftover
-from galewatch.gate.state.page import PAGER, Labels, Page, Told
+from galewatch.gate.state.page import PAGER, Labels, Page
 from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import Given, PageRequest, PageState, is_overflow, overflow_of, without
 from galewatch.matchers import compiled
@@ -65,7 +67,11 @@ class Pages:
         if key in self._sources.by_key:
             self._sources.overflowed[shared.key.text].add(key)
         page = self.listing.standing_page(shared.key.text)
-        if page and not self._reaches_more(page, self._sources.labels(key, request.key), 0):
+        if (
+            page
+            and not self._reaches_more(page, self._sources.labels(key, request.key), 0)
+            and not is_more_severe(most_severe([request.details]), most_severe([page.details]))
+        ):
             self._state.news[page.key] = shared
         else:
             self._raise(shared)
@@ -107,7 +113,11 @@ class Pages:
         sources, page = self._sources, self.listing.standing_page(key)
         sources.add(key, source, given := Given(self._state.raised, request))
         incident = sources.incident_of(key, source) if page and page.replaced_by else 0
-        if page is None or self._reaches_more(page, sources.labels_of(key, [source]), incident):
+        if (
+            page is None
+            or self._reaches_more(page, sources.labels_of(key, [source]), incident)
+            or sources.is_the_most_severe(key, source)
+        ):
             self.notify(request)
             return given
         if request.covers_others and self._clock.steady - page.steady >= SAME_ALARM_S:
@@ -212,8 +222,8 @@ class Pages:
             return replace(page, receivers=without(page.receivers, name))
         sent, replaced_by = set[str](), {other: at for other, at in page.replaced_by.items() if other != name}
         if receiver and page.incident:
-            if kinds := self.of_incidents.kinds_at(page.incident, name):
-                sent, page = {name}, replace(page, told=page.told | {name: Told(kinds, self._clock.steady)})
+            if (told := self.of_incidents.to_tell(page.incident, name)).kinds:
+                sent, page = {name}, replace(page, told=page.told | {name: told})
                 page = replace(page, labels=page.labels or self.of_incidents.labels(page.incident))
         elif receiver and name in (audience := self._audience(page)):
             sent, own = self.of_incidents.split({name: audience[name]}, page)

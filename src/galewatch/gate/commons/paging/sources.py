@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import chain
 
-from galewatch.actuators.receivers.messages import most_severe
+from galewatch.actuators.receivers.messages import is_more_severe, most_severe
 from galewatch.actuators.receivers.setting import Receiver
 from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.state.page import PAGER, Labels
@@ -105,6 +105,18 @@ class PageSources:
                 matched[name] = source
                 return True
         return False
+
+    def is_the_most_severe(self, key: str, source: Source) -> bool:
+        """Tells whether a source is more severe than all the others that one of its receivers matches."""
+        sources = self.by_key[key]
+        severity = most_severe([sources[source].request.details])
+        unaware = set(self._reached_by(self.labels_of(key, [source])))
+        for other, given in sources.items():
+            if other != source and not is_more_severe(severity, most_severe([given.request.details])):
+                unaware.difference_update(self._reached_by(self.labels_of(key, [other])))
+                if not unaware:
+                    return False
+        return len(sources) > 1
 
     def audience(
         self, about: PageKey, may_be_replaced: bool, newest: PageKey | None = None
