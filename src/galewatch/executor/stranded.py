@@ -25,27 +25,35 @@ class Stranded:
         """Both are by the kubeconfig of an actuator."""
 
     async def watch(self, actuators: Callable[[], Mapping[str, str]]) -> NoReturn:
-        """`actuators` gives each one's site."""
-        while True:
-            await asyncio.sleep(LOOK_EVERY_S)
-            sites = {path: site for setting, site in actuators().items() if (path := kubeconfig_in(setting))}
-            found = await asyncio.gather(*map(self._look, sites))
-            self._sites, self._pods = sites, dict(zip(sites, found, strict=True))
+        """`actuators` gives each one's site. It waits for no server, so a slow one holds up only itself."""
+        looks: dict[Path, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(LOOK_EVERY_S)
+                self._sites = {
+                    path: site for one, site in actuators().items() if (path := kubeconfig_in(one))
+                }
+                for path in looks.keys() - self._sites.keys():
+                    looks.pop(path).cancel()
+                    self._pods.pop(path, None)
+                for path in self._sites:
+                    if path not in looks or looks[path].done():
+                        looks[path] = tasks.create_task(self._look(path))
 
-    async def _look(self, path: Path) -> list[str]:
+    async def _look(self, path: Path) -> None:
         """A server that does not answer changes nothing. The actuator's own trouble pages for that."""
         kubernetes = await asyncio.to_thread(open_kubernetes, path)
         try:
-            pods = await kubernetes.stranded_pods()
+            if (pods := await kubernetes.stranded_pods()) is not None:
+                self._pods[path] = pods
         finally:
             await kubernetes.close()
-        return self._pods.get(path, []) if pods is None else pods
 
     @property
     def troubles(self) -> list[Trouble]:
         by_site: dict[str, set[str]] = {}
         for path, pods in self._pods.items():
-            by_site.setdefault(self._sites.get(path, ""), set()).update(pods)
+            by_site.setdefault(self._sites[path], set()).update(pods)
         return [_trouble(site, sorted(pods)) for site, pods in sorted(by_site.items()) if pods]
 
 
