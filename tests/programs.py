@@ -47,6 +47,15 @@ def debian(package):
     return _install_once(package, install)
 
 
+def python_package(requirement):
+    """A folder for `PYTHONPATH` that holds one version of a package, without its dependencies."""
+
+    def install(folder):
+        _run(sys.executable, "-m", "pip", "install", "--no-deps", "--target", folder, requirement)
+
+    return _install_once(requirement, install)
+
+
 def released(commit):
     """A context in which `python -m galewatch` starts the release at that commit, built from git."""
     root = Path(__file__).resolve().parent.parent
