@@ -39,8 +39,6 @@ def leaves_its_machine(fault, monkeypatch):
             machine, zone = pipeline.places[SHARD], pipeline.zone
             report_busy(pipeline, lambda part: 1 if part.machine == machine else 0.2)
             cores = {**zone.cores, machine: 0.1 if fault == "small" else 8}
-            if fault == "removed":
-                del cores[machine]
             chooser = layout.LayoutChooser(pipeline._local_machine)
             chooser.layout, chooser._wanted = pipeline.layout, lambda _: pipeline.layout
             chooser._survey = mock.AsyncMock(return_value=zone._replace(cores=cores))
@@ -53,11 +51,4 @@ def leaves_its_machine(fault, monkeypatch):
 
 @with_control("fault", "small", "slow", "3370: no part moves for being slow")
 def test_3370_shards_leave_a_machine_that_cannot_carry_them(fault, monkeypatch):
-    assert leaves_its_machine(fault, monkeypatch)
-
-
-@with_control(
-    "fault", "small", "removed", "3717: a machine that runs a part stays in the zone, listed or not"
-)
-def test_3717_shards_leave_a_machine_that_was_removed(fault, monkeypatch):
     assert leaves_its_machine(fault, monkeypatch)

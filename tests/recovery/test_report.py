@@ -10,6 +10,7 @@ import pytest
 from galewatch.cli.recover import _report
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Mark
+from tests.gateway.test_healing import SPARE, VOTERS
 from tests.recovery.test_salvage import LOG, folder, salvaged
 
 
@@ -41,6 +42,13 @@ def test_it_vouches_for_what_gates_read_and_not_for_what_a_leader_wrote_while_cu
         add_tick(log)
     committed = max(read, len(log) // 10 * 10)  # Only committed entries are sealed.
     assert positions_named(tmp_path, log) == (log[committed - 1].last, log[-1].last)
+
+
+def test_it_warns_if_the_folder_is_from_before_a_healing(tmp_path):
+    found, healed = salvaged(folder(tmp_path, LOG)), [*VOTERS[1:], SPARE.as_member()]
+    logged = SimpleNamespace(machines={one.name: one for one in healed})
+    assert "the log lists them as members: n6" in _report(found, [*VOTERS, SPARE], logged)
+    assert "as members" not in _report(found, healed, logged)
 
 
 def test_marks_from_a_later_leaders_side_vouch_for_nothing(tmp_path):

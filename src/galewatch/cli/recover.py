@@ -239,6 +239,12 @@ def _report(found: Salvage, machines: list[Machine], logged: LoggedCluster) -> s
     lines.append("Machines: " + " ".join(f"{one.name}={one.host}:{one.port}" for one in machines))
     if dropped := logged.machines.keys() - {one.name for one in machines}:
         lines.append(f"Left out, although the log lists them: {' '.join(sorted(dropped))}")
+    members = {name for name, one in logged.machines.items() if one.holds_log}
+    if promoted := [one.name for one in machines if one.name in members and not one.holds_log]:
+        lines.append(
+            f"Workers, although the log lists them as members: {' '.join(promoted)}. If healing has replaced "
+            "a member that is named above, give --node for every machine: the first start needs all five."
+        )
     return "\n".join(lines)
 
 

@@ -16,6 +16,7 @@ from galewatch.json_text import decode_written
 
 ZONES = 5
 PORTS_PER_MACHINE = 20
+ROSTER = "roster.json"
 STARTED_WITH = "GALEWATCH_STARTED_WITH"
 """A variable that gives a machine's processes its `fingerprint` from before any of them started."""
 INSTANCE = "GALEWATCH_INSTANCE"
@@ -321,7 +322,7 @@ class LocalMachine:
 
     @property
     def roster(self) -> Path:
-        return self.data / "roster.json"
+        return self.data / ROSTER
 
     @property
     def authority(self) -> Path:

@@ -1,8 +1,10 @@
 """The machines that the log lists, in a file for the processes that do not read the log."""
 
+from pathlib import Path
+
 import msgspec
 
-from galewatch.cluster.config import LocalMachine, Machine
+from galewatch.cluster.config import ROSTER, LocalMachine, Machine
 from galewatch.cluster.folder import write_json
 
 _RETIRED_MAX = 256
@@ -19,18 +21,31 @@ class RosterFile(msgspec.Struct, frozen=True):
     """Entries that the log has listed and no longer does, the oldest first. `write` adds to them."""
 
     @property
+    def departed(self) -> set[str]:
+        """The machines that were removed or replaced, and have not been added again."""
+        return {one.name for one in self.retired} - {one.name for one in self.machines}
+
+    @property
     def retired_names(self) -> set[str]:
         """Those that are gone, and former members whose names now belong to workers."""
         members = {one.name for one in self.machines if one.holds_log}
-        workers = {one.name for one in self.machines} - members
-        return {one.name for one in self.retired if one.holds_log or one.name not in workers} - members
+        return self.departed | ({one.name for one in self.retired if one.holds_log} - members)
 
 
 def read(local_machine: LocalMachine) -> RosterFile:
+    return in_data(local_machine.data) or RosterFile(0, local_machine.cluster.machines)
+
+
+def in_data(data: Path) -> RosterFile | None:
     try:
-        return msgspec.json.decode(local_machine.roster.read_bytes(), type=RosterFile)
+        return msgspec.json.decode((data / ROSTER).read_bytes(), type=RosterFile)
     except (OSError, msgspec.DecodeError):
-        return RosterFile(0, local_machine.cluster.machines)
+        return None
+
+
+def has_departed(local_machine: LocalMachine) -> bool:
+    listed = in_data(local_machine.data)
+    return listed is not None and local_machine.machine.name in listed.departed
 
 
 def write(local_machine: LocalMachine, roster: RosterFile) -> None:

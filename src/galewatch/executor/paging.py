@@ -14,6 +14,7 @@ from galewatch.actuators import api
 from galewatch.actuators.receivers.messages import Identity, PageMessage, episode_name
 from galewatch.actuators.receivers.sender import Sender
 from galewatch.actuators.receivers.setting import place_of
+from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.executor import troubles
@@ -187,7 +188,8 @@ class Paging:
         ]
         started = time.monotonic()
         while True:
-            present = await gather()
+            # Nobody would resolve the incidents of a machine that has left, and its troubles harm nothing.
+            present = [] if roster.has_departed(self._local_machine) else await gather()
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()
             # Before then, a page of the last executor's may be for a trouble that has yet to show again.

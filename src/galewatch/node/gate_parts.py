@@ -13,7 +13,7 @@ from asyncio.subprocess import Process
 from collections.abc import Coroutine, Iterable
 from typing import Any, NoReturn
 
-from galewatch.cluster import sizing
+from galewatch.cluster import roster, sizing
 from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.node import children
@@ -68,11 +68,12 @@ class PartHost:
                 await asyncio.sleep(LOOK_EVERY_S)
                 for hosted in self._hosted.values():
                     hosted.unwatched_looks += 1
+                barred = set(filter(self._is_barred, {hosted.member for hosted in self._hosted.values()}))
                 await self._end(
                     [
                         token
                         for token, hosted in self._hosted.items()
-                        if hosted.unwatched_looks > UNWATCHED_LOOKS_MAX
+                        if hosted.unwatched_looks > UNWATCHED_LOOKS_MAX or hosted.member in barred
                     ]
                 )
         finally:
@@ -89,6 +90,11 @@ class PartHost:
         if not self._is_serving:
             raise Unavailable(f"{self._local_machine.machine.name} takes no part in the cluster")
 
+    def _is_barred(self, member: str) -> bool:
+        """A machine that has left the cluster runs no part for another, and no other runs one for it."""
+        own = self._local_machine.machine.name
+        return member != own and not roster.read(self._local_machine).departed.isdisjoint((own, member))
+
     async def _capacity(self, _: None) -> Capacity:
         self._require_serving()
         return Capacity(sizing.usable_cores(self._local_machine), gate_parts.installed_release())
@@ -98,6 +104,8 @@ class PartHost:
     async def _start(self, wanted: StartParts) -> None:
         if unknown := {process.role for process in wanted.processes} - set(children.GATE_PARTS):
             raise InvalidInput(f"a gate has no part called {min(unknown)!r}")
+        if self._is_barred(wanted.member):
+            raise Unavailable(f"{self._local_machine.machine.name} or {wanted.member} has left the cluster")
         async with self._starting:
             await self._end(
                 [

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
+from galewatch.cluster import roster
 from galewatch.cluster.folder import sync
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
@@ -72,20 +73,32 @@ def back_up(data: Path, backup: Path, folders: Sequence[Path] = (), accepts_gaps
                 f"this member lacks {gap}, so back up another. If every member does, add --accept-gaps"
             )
         _require_a_seal(remains)
+        _require_a_present_member(data, log, folders)
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
     sync(backup.parent)
 
 
+def _require_a_present_member(data: Path, log: Path, folders: Sequence[Path]) -> None:
+    """A replaced member's log stopped growing when it left, so each backup of it is older than it seems."""
+    listed, (name, _) = roster.in_data(data), _witness_of(log, folders)
+    if listed and (name or data.name) in listed.retired_names:
+        raise InvalidInput("this member has been replaced, so its log has stopped growing: back up another")
+
+
 def _witnessed_end(log: Path, folders: Sequence[Path]) -> LogEnd | None:
-    """How far this very folder has been synced, if its witness is in one of those."""
+    return _witness_of(log, folders)[1]
+
+
+def _witness_of(log: Path, folders: Sequence[Path]) -> tuple[str | None, LogEnd | None]:
+    """Its machine's name, and how far this very folder has been synced, if its witness is in one of those."""
     for path in (path for folder in folders for path in sorted(folder.glob("witness/*"))):
         with contextlib.suppress(OSError):
             said = witness_record_in(path.read_bytes())
             if said and is_same_file(identity_of((log / IDENTITY).stat()), said.proofs):
-                return said.end
-    return None
+                return path.name, said.end
+    return None, None
 
 
 def _unless_dropped(before: LogEnd | None, after: LogEnd | None) -> int | None:

@@ -16,6 +16,7 @@ from galewatch.gate import api, records
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import carried_out_here, key_of, obey, refuse
 from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.healing import has_lost_its_learner
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, read_json, takes_turns
 from galewatch.wire import machine as supervisor_api
 from galewatch.wire.fanout import Fanout
@@ -60,12 +61,12 @@ class Successor(msgspec.Struct, forbid_unknown_fields=True):
 async def get_machines(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend = request.app[BACKEND]
-    machines = await _enlisted(backend)
-    wanted = api.OverviewWanted(await backend.head_index())
-    workers = (await backend.gates.ask_any(api.OVERVIEW, wanted)).workers
-    return json_response(
-        [Listed(machines[w.name], w.groups, w.voting) for w in workers if w.name in machines]
-    )
+    machines, latest = None, await _enlisted(backend)
+    while machines != latest:  # The two reads make one answer only if no machine changed between them.
+        wanted = api.OverviewWanted(await backend.head_index())
+        workers = (await backend.gates.ask_any(api.OVERVIEW, wanted)).workers
+        machines, latest = latest, await _enlisted(backend)
+    return json_response([Listed(latest[w.name], w.groups, w.voting) for w in workers if w.name in latest])
 
 
 @routes.get("/v1/credentials")
@@ -131,9 +132,12 @@ async def _replace_member(request: web.Request, author: str, name: str, address:
         raise Refusal("conflict", f"{name} holds no log: add the new machine, and remove this one")
     # One that the log has taken on must be able to finish, even if an `add` of its name crossed with it.
     listed = [*machines.values(), old]
-    if new in listed or new not in (await backend.log.membership()).machines:
+    members = await backend.log.membership()
+    if new in listed or new not in members.machines:
         _check_newcomer(backend, new, listed)
     try:
+        if members.leaving != name and await has_lost_its_learner(backend, members):
+            await backend.log.begin_replacement(name, new, abandons=members.joining)
         await backend.log.replace_member(name, new, timeout_s=0)
     except Unavailable:
         return json_response({"replaced": False})

@@ -82,10 +82,12 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         _or_none(backend.gates.ask(gate_api.STATUS, None, PATIENCE_S)),
         _or_none(backend.replicas.call(replica_api.STATUS, head, PATIENCE_S)),
     )
-    if log is None or log.waiting_for:
+    if backend.is_unlisted:
+        waiting_for: str | None = f"`galewatch machine add`, since it {UNLISTED}"
+        if backend.local_machine.machine.holds_log:
+            waiting_for = "somebody to stop it, since another member has replaced it"
+    elif log is None or log.waiting_for:
         waiting_for = log.waiting_for if log else "its log to answer"
-    elif backend.is_unlisted:
-        waiting_for = f"`galewatch machine add`, since it {UNLISTED}"
     elif gate is None or replicas is None:
         waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
     elif silent := backend.siblings.silent:

@@ -12,6 +12,7 @@ from typing import NoReturn
 
 import msgspec
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, LocalMachine, Port
 from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
@@ -105,9 +106,11 @@ class Backend:
 
     @property
     def is_unlisted(self) -> bool:
-        """Whether this is a worker that was removed. A new log member is listed only once it is whole."""
+        """Whether it was removed or replaced. A new log member is listed only once it votes."""
         here, listed = self.local_machine.machine, self.names.settings.machines if self.names.settings else []
-        return bool(listed) and not here.holds_log and all(one.name != here.name for one in listed)
+        if not listed or any(one.name == here.name for one in listed):
+            return False
+        return not here.holds_log or roster.has_departed(self.local_machine)
 
     def check_listed(self) -> None:
         """Senders move to another machine at the refusal, so stopping this one then costs them nothing."""

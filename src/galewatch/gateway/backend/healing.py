@@ -57,6 +57,15 @@ def to_replace(members: Members, lost: list[str]) -> list[Machine]:
     return [voter for voter in members.voters if voter.name in lost]
 
 
+async def has_lost_its_learner(backend: Backend, members: Members) -> bool:
+    """Whether the replacement that is under way must give way, to an operator's as to healing's."""
+    if members.joining is None:
+        return False
+    with contextlib.closing(Fanout(backend.local_machine, Port.LOG)) as logs:
+        absences = await logs.ask(members.voters, log_api.ABSENCES, None)
+    return members.joining.name in lost_members(members, absences, heal_after_s(backend.settings.controls))
+
+
 def unlisted_successions(members: Members, listed: list[Machine]) -> list[tuple[Machine, Machine]]:
     """Returns each former member that the gates still list, with the worker that has taken its place."""
     successors = {voter.zone: voter for voter in members.voters if voter.as_worker() in listed}
