@@ -227,7 +227,7 @@ def test_workers_join_and_leave_by_themselves(release):
     release.run("stop", "--local", on=WORKERS[1])
     # On one host, a member could have taken that stop.
     assert re.search(rf'"author": ?"[^"]*{WORKERS[1]}', release.run("status", "--json"))
-    release.run("resume")
+    release.run("resume", "--placed-by", f"the owner of {WORKERS[1]}")
     release.sees_a_drain(on=WORKERS[0])
 
     release.plane.helm(4, "upgrade", "gw", CHART, "-n", "ops", "--reuse-values", "--set", "worker.replicas=0")

@@ -114,6 +114,23 @@ def test_a_token_works_and_then_fails_at_once_at_every_machine_with_no_gate(clus
     assert "by a revoked token" not in hosts(cluster)
 
 
+def test_orders_that_restrain_are_logged_while_no_gate_answers(cluster):
+    """Bug 5026."""
+    orders = [
+        ("/v1/hold", {"target": "h9"}),
+        ("/v1/mode", {"kind": "throttle_tenant", "mode": "shadow"}),
+        ("/v1/actions/a-b-1/cancel", {}),
+    ]
+    with cluster.paused("gate", *cluster.running), ThreadPoolExecutor() as pool:
+        cluster.http("PATCH", "/v1/inventory", adding("while the gates lag"))
+        list(pool.map(lambda order: cluster.http("POST", order[0], order[1] | {"reason": "lag"}), orders))
+    listed = map(json.loads, cluster.ask("GET", "/v1/orders")[1].splitlines())
+    assert sorted(row["order"] for row in listed if row["reason"] == "lag") == ["cancel", "hold", "mode"]
+    cluster.json("POST", "/v1/release", {"target": "h9"})
+    cluster.json("POST", "/v1/mode", {"kind": "throttle_tenant", "mode": "live"})
+    cluster.wait_ready()
+
+
 def test_a_gateway_that_starts_with_no_gate_takes_a_stop(cluster):
     token = cluster.json("POST", "/v1/tokens", {"name": "ada", "roles": ["operate"]})["token"]
     others = [name for name in cluster.running if name != "n3"]

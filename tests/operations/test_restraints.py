@@ -71,7 +71,8 @@ def test_each_persons_stop_stands_and_is_shown(cluster):
         ran = galewatch(cluster, "resume", "--own")
         assert ran.code and "stopped by bob (incident)" in ran.err
     ok(cluster, "stop", "-m", "deploy")
-    assert "by bob (incident).\nLifted the stop by admin (deploy).\nResumed." in ok(cluster, "resume")
+    said = ok(cluster, "resume", "--placed-by", "bob")
+    assert "by bob (incident).\nLifted the stop by admin (deploy).\nResumed." in said
 
 
 def test_no_order_without_a_prefix_ends_a_hold_sooner(cluster):

@@ -103,7 +103,7 @@ def test_the_local_switch_wants_the_secret_and_halts_a_machine_that_has_no_quoru
     eventually(
         lambda: b"was told to stop" not in cluster.http("GET", "/v1/status", on="n1")[1], "the halt to end"
     )
-    succeeds("resume", "-c", cluster.folder)
+    succeeds("resume", "--placed-by", "the owner of n1", "-c", cluster.folder)
     drain(cluster, "h11")
 
 

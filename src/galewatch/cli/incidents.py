@@ -65,7 +65,8 @@ def _in_words(incident: Json) -> str:
     parts += [f"{count:,} halted after {kind}" for kind, count in incident["halted_by_kind"].items()]
     parts += [f"{count:,} blocked by {rule}" for rule, count in incident["blocked"].items()]
     parts += [f"{incident['services']:,} services"] if incident["services"] else []
-    parts += ["on hold"] if incident["held"] else []
+    in_part = [f"held only {part}" for part in incident.get("held_in_part", ())]
+    parts += ["on hold"] if incident["held"] else in_part
     closed = f"closed {clock(incident['closed'])}, " if incident["closed"] else ""
     return f"rack={incident['scope']['rack']}  {closed}{', '.join(parts)}"
 

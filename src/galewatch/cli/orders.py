@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import enum
+import shlex
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -16,9 +18,11 @@ from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOptio
 from galewatch.cli.decisions import say_decision
 from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
-from galewatch.cli.output import fate, held_subject, say, say_json
+from galewatch.cli.output import fate, held_subject, printable, say, say_json
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.premises import AGENT
+from galewatch.log.ledger.tokens import speaks_for
 from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
@@ -115,19 +119,49 @@ async def _open_attempts(cluster: Path, token: str | None) -> list[dict[str, Any
 
 def resume(
     own: Annotated[bool, Option("--own", help="Lift only your own stop.")] = False,
+    placed_by: Annotated[
+        list[str] | None, Option(metavar="NAME", help="Lift this person's stop too. It may be repeated.")
+    ] = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Lift every stop, or with a team's token your own. Fails if actions are still stopped."""
-    order = {"reason": reason} | ({"own": True} if own else {})  # A gateway of 0.9.0 knows no `own`.
-    answer = ask(cluster, token, "POST", "/v1/resume", order)
-    for lifted in answer.get("lifted", ()):  # A cluster of 0.9.0 lists none.
+    """Lift your stop and Galewatch's own. Another person's must be named or confirmed.
+
+    Fails if actions are still stopped.
+    """
+    if own and placed_by:
+        raise InvalidInput("give either --own or --placed-by")
+    # The head is read first, so the prefix covers no stop that the check has not seen.
+    head, me = (ask(cluster, token, "GET", path) for path in ("/v1/head", "/v1/whoami"))
+    if not (own or me.get("scope")):  # The gate lets either lift no other person's.
+        _check_meant(ask(cluster, token, "GET", "/v1/controls")["stops"], me["name"], placed_by or [])
+    order = {"reason": reason, "prefix": head["position"], "own": own}
+    answer = ask(cluster, token, "POST", "/v1/resume", order, generation=head["generation"])
+    for lifted in answer["lifted"]:
         say(f"Lifted the stop by {_signed(lifted)}.")
     if answer["stopped"]:
         whose = "; ".join(map(_signed, answer["stops"]))
         raise InvalidInput(f"actions are still stopped by {whose}")
     say("Resumed. Whatever still needs an action is decided again.")
+
+
+def _check_meant(stops: list[dict[str, Any]], sender: str, named: list[str]) -> None:
+    """Raises unless the sender has named, or now confirms, each stop that another person gave."""
+    others = [
+        stop
+        for stop in stops
+        if stop["author"] not in (AGENT, *named) and not speaks_for(sender, stop["author"])
+    ]
+    whose = "; ".join(map(_signed, others))
+    if not others or (sys.stdin.isatty() and typer.confirm(printable(f"Lift the stop by {whose} too?"))):
+        return
+    names = [*named, *(stop["author"] for stop in others)]
+    command = shlex.join(["galewatch", "resume", *(word for name in names for word in ("--placed-by", name))])
+    raise InvalidInput(
+        f"nothing was lifted, because actions are stopped by {whose}. To lift that too, run `{command}`."
+        " To lift only your own stop, give --own"
+    )
 
 
 def _signed(order: dict[str, Any]) -> str:
@@ -160,6 +194,8 @@ def hold(
     note = f", but {held['note']}" if "note" in held else ""
     note += f". It covers {held['covers']:,} now" if held.get("covers") else ""
     say(f"{_subject_is(held)} on hold", f" for {kind}" * bool(kind), until, note, ".")
+    if left_out := held.get("leaves_out"):
+        say(f"It leaves out {', and '.join(left_out)}.", style="yellow")
     if old := held.get("cut_short"):
         end = clock(old["expires"]) if "expires" in old else "released"
         say(f"This cuts short the hold by {_signed(old)}, which was to last until {end}.", style="yellow")

@@ -69,12 +69,13 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
 
 
 def held_subject(hold: dict[str, Any]) -> str:
+    if not (hold.get("incident") or hold.get("select")):
+        return f"{hold['of']} {hold['target']}"
+    within = " or ".join(map(", ".join, hold.get("scope") or ()))
+    among = f" among {within}" if within else ""
     if hold.get("incident"):
-        return f"members of incident {hold['incident']}"
-    if hold.get("select"):
-        within = " or ".join(map(", ".join, hold.get("scope") or ()))
-        return f"{hold['of']}s with {', '.join(hold['select'])}" + (f" among {within}" if within else "")
-    return f"{hold['of']} {hold['target']}"
+        return f"members of incident {hold['incident']}{among}"
+    return f"{hold['of']}s with {', '.join(hold['select'])}{among}"
 
 
 def fate(action: Mapping[str, Any]) -> Text:

@@ -204,7 +204,7 @@ def _say_overview(overview: Json) -> None:
         (
             [
                 held_subject(hold),
-                hold.get("kind") or "all",
+                ", ".join([hold.get("kind") or "all", *hold.get("also_binds", ())]),
                 hold["author"],
                 hold.get("reason", ""),
                 clock(hold["expires"]) if hold.get("expires") else HOLD_ENDS[hold.get("until", "release")],

@@ -104,3 +104,16 @@ def test_an_approval_that_expired_binds_no_other_kind():
     rig.wait(6)
     assert rig.block_on("drain_host", "h1").rule == "operator"
     assert rig.block_on("evacuate", "h1") is None
+
+
+@pytest.mark.parametrize(("host", "error"), [("a0", None), ("a7", "forbidden")])
+def test_the_gate_checks_the_scope_of_an_order_whose_gateway_did_not_know_the_target(host, error):
+    """Bug 5026."""
+    rig, ada = RackRig(), {"author": "ada", "scope": (("team=db",),)}
+    rig.ail("hw_errors", host)
+    rig.vote_for_all()
+    act = rig.last_act()
+    rig.claim(act)
+    assert rig.record(records.Approve(act.id, False, **ada)).error == error
+    rig.result(act, "failed")
+    assert rig.record(records.Resolve(act.id, "failed", **ada)).error == error

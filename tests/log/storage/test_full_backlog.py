@@ -24,3 +24,24 @@ def test_two_members_that_have_missed_more_than_their_reserves_help_to_store_a_s
     make_room(stage)
     stage.start(gone)
     assert sum(entry.kind == Kind.EVENTS for entry in stage.converge()) == 150
+
+
+def test_they_help_even_if_the_snapshot_is_larger_than_the_reserve_for_entries():
+    """Bug 5026."""
+    stage = Stage.running()
+    leader, *full, follower, _ = stage.cast
+    for number in range(40):
+        stage.write(b"rows", [FrameBatch(1, f"{number} {name:0200}", 1) for name in range(10)])
+    for _ in range(100):
+        stage.write()
+    stage.run(2)
+    assert stage.members[leader].store.snapshot.size > stage.settings.reserve_bytes
+    fill(stage, *full)
+    stage.run(2)
+    for _ in range(150):
+        stage.write(bytes(2500), [FrameBatch(1)])
+        stage.run(0.02)
+    stage.kill(follower)
+    stage.run(3)
+    stop = stage.write(b"stop", kind=Kind.STOP)
+    assert stage.answers[stage.barrier()].stop_index == stop.index

@@ -43,6 +43,8 @@ def check_scope(order: records.Order, summary: InventorySummary) -> None:
             _check_target(order, [summary.policy.actions[order.kind].target], order.target, summary)
         case records.Approve(subject=(of, target)) | records.Resolve(subject=(of, target)):
             _check_target(order, [of], target, summary)
+        case records.Approve() | records.Resolve():
+            pass  # No gate had told its gateway the target. The decider that has the action asks again.
         case records.Retract():
             _check_retraction(order, summary)
         case _:

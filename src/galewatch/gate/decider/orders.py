@@ -23,6 +23,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.scopes import surely_in_scope
 from galewatch.packed_dict import items_in_use
+from galewatch.policy.schema import Target
 from galewatch.policy.world import split_key
 
 
@@ -103,6 +104,15 @@ class Orders(Component):
         )
 
     # Orders about one action. Each returns None if this decider has no action that the order applies to.
+
+    def subject_of(self, action: str) -> tuple[Target, str] | None:
+        if act := self._targets.live.get(action):
+            return act.of, act.target
+        for key, state in items_in_use(self._targets.states):
+            effects = (id_ for one in state.in_force.values() for id_ in (one.action, one.half_undone))
+            if action in (*effects, *(departure.action for departure in state.departures)):
+                return split_key(key)
+        return None
 
     def approve(self, order: records.Approve) -> OrderAnswer | None:
         if (act := self._targets.live.get(order.action)) is None:

@@ -2,10 +2,13 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from galewatch.capture import Section, Sections
 from galewatch.errors import InvalidInput
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
+from galewatch.gate.commons.scope_check import check_scope
 from galewatch.gate.decider import edits
 from galewatch.gate.decider.decider import Decider
 from galewatch.gate.decider.memory import DeciderMemory
@@ -221,6 +224,8 @@ class DeciderPart(LockstepPart):
         """Returns None unless the order is about one of this decider's targets or actions."""
         decider, answer = self.decider, None
         try:
+            if order.scope is not None and not isinstance(order, records.Request) and not order.subject:
+                check_scope(replace(order, subject=decider.orders.subject_of(order.action)), decider.summary)
             if isinstance(order, records.Approve):
                 answer = decider.orders.approve(order)
             elif isinstance(order, records.Resolve):

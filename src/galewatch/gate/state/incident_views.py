@@ -33,6 +33,9 @@ class IncidentView(msgspec.Struct, frozen=True, kw_only=True):
     services: int
     """How many services are members."""
     held: bool
+    """Whether a hold on it keeps every action off every member."""
+    held_in_part: list[str] = []
+    """What each of its other holds covers, such as `for drain_host among team=pay`."""
     opened: float
     closed: float | None
     prefix: int

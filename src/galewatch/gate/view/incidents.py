@@ -12,11 +12,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from galewatch.gate.decider.target_state import UNTOUCHED, TargetState
+from galewatch.gate.records import Hold
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incident_views import IncidentsWanted, IncidentTotals, IncidentView, Scope
 from galewatch.gate.state.incidents import IncidentState, Member
 from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.pages import PageState
+from galewatch.gate.state.scopes import scope_in_words
 from galewatch.policy.schema import Target
 from galewatch.policy.world import Need, Needs, split_key, target_key
 
@@ -49,6 +51,12 @@ class TargetStatus(NamedTuple):
             *(f"{kind} failed or did not help" for kind in self.halted),
             *(f"blocked by {rule}" for rule in self.blocked),
         ]
+
+
+def _part_held_by(hold: Hold) -> str:
+    """Empty if it covers the whole incident."""
+    among = None if hold.scope is None else f"among {scope_in_words(hold.scope)}"
+    return " ".join(filter(None, (hold.kind and f"for {hold.kind}", among)))
 
 
 class IncidentIndex:
@@ -163,11 +171,13 @@ class IncidentIndex:
         """Open incidents come first, those with the most failing hosts before the rest. Then come the closed
         ones, the newest first."""
         self.refresh()
-        by_id, held = self._state.by_id, {hold.incident for hold in controls.all_holds}
+        by_id, held = self._state.by_id, defaultdict[int | None, list[Hold]](list)
+        for hold in controls.all_holds:
+            held[hold.incident].append(hold)
         if wanted.id is not None:
             if wanted.id not in by_id:
                 return []
-            view = self._view(wanted.id, held, position)
+            view = self._view(wanted.id, held[wanted.id], position)
             members = (key.partition(":")[2] for key in self.keys.get(wanted.id, ()))
             return [msgspec.structs.replace(view, members=sorted(members)) if wanted.with_members else view]
 
@@ -176,12 +186,12 @@ class IncidentIndex:
             return not is_open, -self._counts_of(id_)["failing", ""] * is_open, id_ if is_open else -id_
 
         ids = (id_ for id_, incident in by_id.items() if wanted.rack in (None, incident.rack))
-        return [self._view(id_, held, position) for id_ in sorted(ids, key=rank)[: wanted.limit]]
+        return [self._view(id_, held[id_], position) for id_ in sorted(ids, key=rank)[: wanted.limit]]
 
     def _counts_of(self, incident: int) -> Counter[tuple[str, str]]:
         return self._counts.get(incident) or Counter()
 
-    def _view(self, id_: int, held: set[int | None], position: int) -> IncidentView:
+    def _view(self, id_: int, holds: list[Hold], position: int) -> IncidentView:
         incident, counts = self._state.by_id[id_], self._counts_of(id_)
         by_field = defaultdict[str, dict[str, int]](dict)
         for (field, name), count in sorted(counts.items()):
@@ -200,7 +210,8 @@ class IncidentIndex:
             awaiting_by_kind=by_field["awaiting"],
             halted_by_kind=by_field["halted"],
             services=counts["services", ""],
-            held=id_ in held,
+            held="" in (parts := set(map(_part_held_by, holds))),
+            held_in_part=sorted(parts - {""}),
             opened=incident.opened,
             closed=incident.closed,
             prefix=position,

@@ -23,11 +23,13 @@ from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import ZONES, Machine, Port
 from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.controls import Controls, is_unapproved
+from galewatch.gate.state.scopes import scope_in_words
 from galewatch.gate.view.listings import COUNT_MATCHES, Selector
 from galewatch.gateway.api.decisions import read_action, subject_of_action
 from galewatch.gateway.api.orders import (
     check_sender_waits,
+    if_prompt,
     key_of,
     obey,
     refuse,
@@ -51,7 +53,8 @@ from galewatch.gateway.http.http import (
 from galewatch.log.entries import Kind
 from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.inventory import Id
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Policy, Target
+from galewatch.policy.verbs import twins_of
 from galewatch.wire.fanout import Fanout
 
 APPROVAL_S_MAX = 7 * 86_400
@@ -115,10 +118,14 @@ class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
     target: str | None  # type: ignore[assignment]
     select: tuple[str, ...] | None
     expires: float | None
+    also_binds: tuple[str, ...] = ()
+    """For a veto: the other kinds that have the same effect."""
 
     @classmethod
-    def show(cls, hold: records.Hold) -> "HoldView":
+    def show(cls, hold: records.Hold, policy: Policy) -> "HoldView":
         fields: dict[str, Any] = {"target": hold.target or None}
+        if hold.kind and hold.is_veto and not is_unapproved(hold):
+            fields["also_binds"] = tuple(twins_of(hold.kind, policy.actions))
         return cls(**msgspec.structs.asdict(hold) | fields)
 
 
@@ -192,7 +199,7 @@ class ControlsView(msgspec.Struct):
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stops = controls.shown_stops()
-        holds = [HoldView.show(controls.with_prefix(hold)) for hold in controls.all_holds]
+        holds = [HoldView.show(controls.with_prefix(hold), known.policy) for hold in controls.all_holds]
         source = controls.sources.get("")
         follower = source.follower.machine if source and source.follower else None
         has_actuator = bool(controls.actuators) or any(site.actuator for site in controls.sites.values())
@@ -289,8 +296,18 @@ async def post_hold(request: web.Request) -> web.Response:
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
     if_any: dict[str, object] = {"select": order.select, "incident": order.incident}
     if_any |= {"expires": answer.expires, "cut_short": answer.cut_short}
-    reach = await _reach_of(replace(order, scope=scope_of(request)), request.app[BACKEND])
+    if held and order.is_of_many:
+        order = replace(order, scope=scope_of(request))
+        if_any |= {"scope": order.scope, "leaves_out": _left_out_by(order)}
+    reach = await _reach_of(order, request.app[BACKEND])
     return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
+
+
+def _left_out_by(order: records.Hold) -> list[str]:
+    """What a person could take a hold on many targets to cover, and it does not."""
+    left_out = [f"{of}s" for of in get_args(Target) if order.select and of != order.of]
+    left_out += [f"whatever is not among {scope_in_words(order.scope)}"] if order.scope else []
+    return left_out + [f"every action but the agent's {order.kind}"] * bool(order.kind)
 
 
 async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
@@ -308,7 +325,7 @@ async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
 
 async def _likely_type(target: str, backend: Backend) -> Target:
     """Only for those who read the order in the log. The gate decides what the target is."""
-    await backend.catch_up(numbers=True)
+    await if_prompt(backend.catch_up(numbers=True))
     settings, catalog = backend.settings, backend.names.index.catalog
     known: list[Target] = [of for of in get_args(Target) if target in catalog.names(of)]
     return (settings.controls.types_on_hold(target, settings.policy.actions) or known or ["host"])[0]
@@ -320,11 +337,11 @@ async def post_mode(request: web.Request) -> web.Response:
     signed = signature(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
     order = records.SetMode(given.kind, given.mode, given.expires_s, **signed)
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
-    controls = (await settings_at_head(request.app[BACKEND])).controls
-    in_force = controls.modes.get(given.kind)
+    known = await if_prompt(settings_at_head(request.app[BACKEND]))
+    in_force = known.controls.modes.get(given.kind) if known else None
     if order.prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
-    lacks = _lacking(controls, given.kind)
+    lacks = _lacking((known or await settings_at_head(request.app[BACKEND])).controls, given.kind)
     mode = "shadow" if lacks else given.mode
     return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author, lacks))
 
@@ -353,7 +370,7 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
     """Whoever is too late needs to know whether it ran."""
     backend = request.app[BACKEND]
     try:
-        order = replace(order, subject=await subject_of_action(backend, order.action))
+        order = replace(order, subject=await if_prompt(subject_of_action(backend, order.action)))
     except web.HTTPNotFound as error:  # The id may be one that an action is yet to get.
         await refuse(request, order, Refusal(NOT_FOUND, error.text or ""))
     try:

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -34,8 +35,18 @@ from galewatch.log.ledger.basis import Basis
 log = logging.getLogger(__name__)
 
 UNREPORTED = "digest", "patch", "policy", "policy_text"
+T = TypeVar("T")
+GATE_PATIENCE_S = 0.25
 HANG_UP_S = 0.005
 """A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
+
+
+async def if_prompt(answer: Awaitable[T]) -> T | None:
+    """For what a gate could add to an order. The order is logged without it, unless the gate keeps up."""
+    try:
+        return await asyncio.wait_for(answer, GATE_PATIENCE_S)
+    except (TimeoutError, Unavailable):
+        return None
 
 
 def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:

@@ -65,7 +65,7 @@ async def get_why_target(request: web.Request) -> web.Response:
             "labels": source_labels(portrait.labels, UNNAMED),
             "conditions": portrait.conditions,
             "actions": dict(zip(prospects, states, strict=True)),
-            "holds": list(map(HoldView.show, found[0].holds)),
+            "holds": [HoldView.show(hold, backend.settings.policy) for hold in found[0].holds],
             "history": history,
         }
     )

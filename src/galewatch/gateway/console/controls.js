@@ -9,10 +9,19 @@ import { joined, signed, span } from "./words.js";
 
 const MODES = { live: "It runs by itself", approve: "It waits for a person's approval", shadow: "It is decided, and never run" };
 
+// The dialog stays open while stops come and go, so this reads them itself.
+function OthersStops({ meant }) {
+  const others = useShared().stops.filter(({ author }) => !meant.some((stop) => stop.author === author));
+  return html`<p id="other-stops" role="status">${others.length > 0
+    ? `Actions stay stopped for as long as someone else's stop stands. ${joined(...others.map(signed))}`
+    : "No other stop stands, so actions start again."}</p>`;
+}
+
 // Resume needs the newest stop's position. A stop that is only remembered may have been lifted, so Stop is offered then.
+// Each person's stop stands by itself, so Stop is also offered to whoever has none.
 export function Switch() {
   const { may, me, order, stops, error } = useShared();
-  const stop = stops.at(-1);
+  const stop = stops.at(-1), isKnown = !error && stop?.prefix !== undefined;
   // A person lifts their own stop first. A team's token can lift no other.
   const isMine = ({ author }) => author === me.name;
   const own = stops.some(isMine);
@@ -21,14 +30,16 @@ export function Switch() {
     title: `Lift ${meant.length > 1 ? `these ${meant.length} stops` : "this stop"}? ${joined(...meant.map(signed))}`,
     path: "/v1/resume",
     body: { prefix: stop.prefix, own },
-    fields: meant.length < stops.length && html`<p>Actions stay stopped, since someone else has stopped them too.</p>`,
-    shortfall: (answer) => answer.stops.some(({ prefix }) => prefix > stop.prefix)
-      && `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`,
+    fields: html`<${OthersStops} meant=${meant} />`,
+    shortfall: (answer) => (answer.stops.some(({ prefix }) => prefix > stop.prefix)
+      ? `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`
+      : !answer.stopped && meant.length < stops.length && "Actions have started again: the other stop had been lifted too."),
   });
   const halt = () => order({ title: "Stop all actions, fleet-wide?", path: "/v1/stop" });
-  return may("operate") && html`<span id="switch">${!error && stop?.prefix !== undefined
-    ? html`<button class="primary" onClick=${resume}>Resume</button>`
-    : html`<button class="danger" onClick=${halt}>Stop all<span class="wide"> actions</span></button>`}</span>`;
+  return may("operate") && html`<span id="switch">
+    ${isKnown && (own || !me.scope) && html`<button class="primary" onClick=${resume}>Resume</button>`}
+    ${!(isKnown && own) && html`<button class="danger" onClick=${halt}>Stop${isKnown ? " too" : html` all<span class="wide"> actions</span>`}</button>`}
+  </span>`;
 }
 
 function ModeFields({ mode, expires_s }) {

@@ -11,7 +11,10 @@ const VETO_ENDS = {
 };
 
 export const inRack = (rack) => ({ select: [`rack="${rack}"`], of: "host" });
-const covered = ({ of, target, select, incident }) => target ?? (incident ? `the members of incident ${incident}` : `${of}s with ${select.join(", ")}`);
+// A team's hold by selector or on an incident reaches only the team's targets.
+export const among = (scope) => (scope ? `, only among ${scope.map((selector) => selector.join(", ")).join(" or ")}` : "");
+const covered = ({ of, target, select, incident, scope }) =>
+  target ?? (incident ? `the members of incident ${incident}` : `${of}s with ${select.join(", ")}`) + among(scope);
 
 function Scope() {
   const [by, setBy] = useState("target");
@@ -58,7 +61,7 @@ export function HoldButton({ scope, name, kinds }) {
     ({ ...(scope ?? scopeFrom(values)), kind: values.kind || null, expires_s: Number(values.seconds) || null });
   const replaced = (values) => replacedBy(orderFrom(values), overview.controls.holds, me.name);
   const open = () => order({
-    title: scope ? `Keep actions off ${name}?` : "Place a hold?",
+    title: scope ? `Keep actions off ${name}${scope.target ? "" : among(me.scope)}?` : `Place a hold${among(me.scope)}?`,
     path: "/v1/hold",
     fields: html`${!scope && html`<${Scope} />`}
       <label>For <select name="seconds">${Object.entries(LENGTHS).map(([words, seconds]) =>
@@ -67,6 +70,7 @@ export function HoldButton({ scope, name, kinds }) {
         <option value="">Every kind of action</option>
         ${(kinds ?? Object.keys(overview.controls.modes)).map((kind) => html`<option>${kind}</option>`)}
       </select></label>
+      ${!scope?.target && !scope?.incident && html`<p class="quiet">A rack or labels hold one type of target. Hosts, services and tenants each need a hold of their own.</p>`}
       <${Replacement} find=${replaced} />`,
     // Without the prefix of a hold that the dialog showed, the cluster cuts none short.
     read: (values) => ({ ...orderFrom(values), prefix: replaced(values)?.prefix }),
@@ -76,8 +80,8 @@ export function HoldButton({ scope, name, kinds }) {
 
 function HoldRow({ hold }) {
   const { may, order } = useShared();
-  const { of, target, select, incident, kind, prefix, until, expires, author, labels } = hold;
-  const what = kind ? `${kind} of ${covered(hold)}` : covered(hold);
+  const { of, target, select, incident, kind, prefix, until, expires, author, labels, also_binds = [] } = hold;
+  const what = kind ? `${[kind, ...also_binds].join(", ")} of ${covered(hold)}` : covered(hold);
   const rack = of === "host" && select?.length === 1 && /^rack=([^~"].*)$/.exec(select[0])?.[1];
   const body = { ...(incident ? { incident } : { of, target, select }), kind, prefix, placed_by: author };
   const release = () => order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body });
@@ -88,4 +92,4 @@ function HoldRow({ hold }) {
   <//>`;
 }
 
-export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.incident, hold.kind, hold.until, hold.author, hold.labels, hold.reason])} hold=${hold} />`;
+export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.incident, hold.kind, hold.until, hold.author, hold.labels, hold.scope, hold.reason])} hold=${hold} />`;

@@ -1,6 +1,6 @@
 // Incidents: how many hosts are failing and where, what has been done, and the orders that cover them all.
 
-import { HoldButton, holdRow } from "./holds.js";
+import { among, HoldButton, holdRow } from "./holds.js";
 import { GateRows } from "./lists.js";
 import { Badge, Card, Heading, Loaded, PAGE_ROWS, Paged, Row } from "./parts.js";
 import { usePoll } from "./poll.js";
@@ -18,17 +18,18 @@ const fates = (incident) => [
   ...each(incident.awaiting_by_kind, "awaiting approval of"),
   ...each(incident.halted_by_kind, "halted after"),
   ...each(incident.blocked, "blocked by"),
+  ...(incident.held ? [] : incident.held_in_part ?? []).map((part) => `held only ${part}`),
 ];
 
-const State = ({ state, held }) => html`<span class="badges">
-  ${held && html`<${Badge} state="held">on hold<//>`}<${Badge} state=${state === "open" ? "failed" : state}>${state}<//>
+const State = ({ state, held, held_in_part = [] }) => html`<span class="badges">
+  ${held ? html`<${Badge} state="held">on hold<//>` : held_in_part.length > 0 && html`<${Badge} state="blocked">partly held<//>`}<${Badge} state=${state === "open" ? "failed" : state}>${state}<//>
 </span>`;
 
 export const incidentRow = (incident) => html`
   <${Row} key=${incident.id} to=${href("incident", { id: incident.id })}
     title=${html`<strong>Rack ${incident.scope.rack}</strong>: ${failing(incident)}`}
     note=${joined(`Incident ${incident.id}`, incident.closed && `closed ${ago(incident.closed)}`, ...fates(incident))}>
-    ${(incident.held || incident.closed) && html`<${State} ...${incident} />`}
+    ${(incident.held || incident.held_in_part?.length > 0 || incident.closed) && html`<${State} ...${incident} />`}
   <//>`;
 
 // It comes first on the first page, and only while an incident is open.
@@ -58,15 +59,17 @@ export function Incidents({ query }) {
 
 // The order names the prefix that the page showed, so it covers nothing that has begun to wait since.
 function OrderButton({ incident: { id, prefix }, verb, label, kind, count, style }) {
-  const { order } = useShared();
+  const { me, order } = useShared();
   const open = () => order({
-    title: `${label} ${kind} for the members of incident ${id}?`,
+    title: `${label} ${kind} for the members of incident ${id}${among(me.scope)}?`,
     path: `/v1/incidents/${id}/${verb}`,
     body: { kind, prefix },
     fields: html`<label>At most so many of the ${number(count)}, the oldest first
       <input name="at_most" type="number" min="1" step="1" required autofocus defaultValue=${count} /></label>`,
     read: (values) => ({ at_most: Number(values.at_most) }),
-    shortfall: (answer) => !answer.covered && "It covered nothing: no member that you may order is waiting for it any longer.",
+    shortfall: ({ covered, left }) => (covered
+      ? me.scope && covered + left < count && `It covered ${number(covered)} of the ${number(count)}. The rest are not yours, or no longer wait.`
+      : "It covered nothing: no member that you may order is waiting for it any longer."),
   });
   return html`<button class=${style} aria-label="${label} ${kind}" onClick=${open}>${label}…</button>`;
 }

@@ -24,7 +24,7 @@ NAMES_AGE_S_MAX = 5.0
 
 
 class Lack(enum.StrEnum):
-    """What a basis has missed. A leader sends these words as its reason, so they must stay as they are."""
+    """What a basis has missed. A leader's reason begins with these words, so they must stay as they are."""
 
     GENERATION = "the log has begun a new generation"
     TOKENS = "the tokens have changed"
@@ -37,7 +37,7 @@ class Outdated(Unavailable):
 
     @property
     def lack(self) -> Lack | None:
-        return next((one for one in Lack if one == str(self)), None)
+        return next((one for one in Lack if str(self).startswith(one)), None)
 
 
 class OutdatedCopy(Outdated):

@@ -229,7 +229,7 @@ class Store:
             if self.promises.doubt is None:
                 job.steps.append(partial(self._renew_identity, self.promises, self.tail.end))
         if due or not self.promises_saved or job.size >= self._settings.message_bytes:
-            job.steps.append(self.reserve.top_up)
+            job.steps.append(partial(self.reserve.top_up, self.snapshot.size))
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
         self.running, self._next = job, Job(self.reserve)
         return job
