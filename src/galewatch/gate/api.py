@@ -299,6 +299,8 @@ class Decisions(msgspec.Struct, frozen=True):
     index: int
     looked_to: int
     """A gate answers with one chunk's worth at most. The next read is for those beyond this number."""
+    settled: int = 0
+    """No decision will ever be added at or before this index."""
 
 
 class Tally(msgspec.Struct, frozen=True):

@@ -65,6 +65,8 @@ class ApplyProgress:
         self._set_aside = frozenset(attested.set_aside)
         self._last_patch = 0
         """Its index, until marks have been asked for up to there."""
+        self._last_positioned = view.clock.index
+        """No later entry that has been folded holds a position."""
         self._unreleased: deque[int] = deque()
         """The index at which each decision was made, for those that were held when last asked."""
 
@@ -78,6 +80,16 @@ class ApplyProgress:
         while unreleased and unreleased[0] <= released:
             unreleased.popleft()
         return self.history.total - len(unreleased)
+
+    def index_that_settles(self, index: int) -> int:
+        """Once that is confirmed, nothing more can be decided at the positions up to this entry."""
+        return min(index, self._last_positioned)
+
+    @property
+    def settled(self) -> int:
+        """Up to this index, no entry that is set aside later can change what was decided."""
+        confirmer = self.confirmer
+        return confirmer.released if confirmer.confirmed >= self._last_positioned else confirmer.confirmed
 
     def read(self, entries: list[Entry]) -> Iterator[Pass]:
         self.note(entries)
@@ -119,6 +131,8 @@ class ApplyProgress:
         except Exception as error:
             raise Failed(one.indexes, f"{type(error).__name__}: {error}", has_waiting) from error
         self._unreleased += [index for _, _, index in output.decided]
+        positioned = (entry.index for entry in reversed(one.entries) if entry.count)
+        self._last_positioned = next(positioned, self._last_positioned)
         self.confirmer.folded(view.round_index, output.steps)
         # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
         patches = (entry.index for entry in reversed(one.entries) if type_of(entry) == b"change")

@@ -55,7 +55,7 @@ async def get_decisions(request: web.Request) -> web.Response:
     while True:
         index, wait_s = head_of(request).index, max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
         lines, total = await read_page(backend, replace(read, index=index, wait_s=wait_s))
-        if lines or loop.time() >= deadline or request.transport is None:
+        if lines or not wait_s or request.transport is None:
             if backend.settings.controls.generation != head_of(request).latest.generation:
                 await current_names(request)
                 await backend.names.reach_settings(index)
@@ -125,7 +125,7 @@ async def read_page(backend: Backend, read: api.ReadDecisions) -> tuple[list[byt
         nonlocal looked_to, size
         while has_more() and len(lines) < limit and size < PAGE_BYTES_MAX:
             rest = replace(read, before=looked_to) if read.before else replace(read, after=looked_to)
-            rest = replace(rest, index=first.index, limit=limit - len(lines), wait_s=0)
+            rest = replace(rest, index=max(read.index, first.settled), limit=limit - len(lines), wait_s=0)
             found = await backend.gates.ask_any(api.DECISIONS, rest)
             lines.extend(found.lines)
             looked_to, size = found.looked_to, size + sum(map(len, found.lines))

@@ -14,7 +14,10 @@ class DecisionPolls:
         self._polls: dict[api.ReadDecisions, asyncio.Task[api.Decisions]] = {}
 
     async def read(self, read: api.ReadDecisions) -> api.Decisions:
-        """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed."""
+        """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed.
+
+        The empty answer to a read that waits is not settled, so that idle polls cost no marks.
+        """
         key = msgspec.structs.replace(read, index=0)
         if (poll := self._polls.get(key)) is None:
             # Naming the index would make the gate read the log at once. A poll is happy to wait its turn.
@@ -22,7 +25,7 @@ class DecisionPolls:
             poll = self._polls[key] = asyncio.create_task(self._gates.ask_any(api.DECISIONS, unhurried))
             poll.add_done_callback(lambda _: self._polls.pop(key))
         found = await asyncio.shield(poll)
-        if found.index >= read.index:
+        if (found.index if read.wait_s and not found.lines else found.settled) >= read.index:
             return found
         # The poll ended before the gate had all that this read must see.
         return await self._gates.ask_any(api.DECISIONS, msgspec.structs.replace(read, wait_s=0))
