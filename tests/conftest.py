@@ -11,6 +11,7 @@ import pytest
 from galewatch.wire import instances
 
 _DONE = "galewatch/done-by-quick"
+_start_process = subprocess.Popen.__init__
 
 # By default Hypothesis draws a new seed for each run, and fails an example that a busy host delays by 0.2 s.
 hypothesis.settings.register_profile(
@@ -36,7 +37,6 @@ def pytest_collection_modifyitems(config, items):
     if config.getoption("rest"):
         done = set(config.cache.get(_DONE, ()))
         items[:] = [item for item in items if item.nodeid not in done]
-        items.sort(key=lambda item: item.path.name != "test_planted_bugs.py")  # The longest file goes first.
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -45,6 +45,12 @@ def no_processes_if_quick(pytestconfig):
         if pytestconfig.getoption("quick"):
             patch.setattr(subprocess.Popen, "__init__", lambda *_, **__: pytest.skip("it starts a process"))
         yield
+
+
+@pytest.fixture
+def on_one_core(monkeypatch):
+    """For a test whose processes need one core in all, and no real clock. `--quick` runs it."""
+    monkeypatch.setattr(subprocess.Popen, "__init__", _start_process)
 
 
 @pytest.fixture(autouse=True)

@@ -1,27 +1,32 @@
 """Storms that consist of one fault, aimed at a moment that random faults seldom hit.
 
 They only cause trouble. The simulator's usual checks judge the run.
-`python -m tests.simulation.aimed NAME FIRST SEEDS` prints the first failure, as JSON.
+`python -m tests.simulation.planted_run NAME FIRST SEEDS` prints each seed's failure.
 """
 
 import asyncio
-import json
 import shutil
-import sys
 import time
 from collections import Counter
-from contextlib import nullcontext, suppress
-from itertools import permutations
+from contextlib import ExitStack, suppress
+from functools import partial
+from itertools import chain, permutations
+from random import Random
 from unittest import mock
 from unittest.mock import AsyncMock
 
-from galewatch.cluster.config import ZONES
+from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.discovery.follower import SourceFollower
 from galewatch.errors import InvalidInput
 from galewatch.frame_cache import shared_file
 from galewatch.frame_cache.client import PATIENCE_S, CacheClient
+from galewatch.gate.gate import Gate
+from galewatch.gate.history import cadence
+from galewatch.log.ledger.rounds import ends_round
 from galewatch_lab.check.record import OperatorRequest, Restore
+from galewatch_lab.fleet.random_rollouts import with_instances
 from galewatch_lab.fleet.target import MockTarget
+from galewatch_lab.simulation import gates, replicas, system_stage
 from galewatch_lab.simulation.changes import Changes
 from galewatch_lab.simulation.clients import INVENTORY, Clients
 from galewatch_lab.simulation.disasters import Disasters
@@ -30,7 +35,10 @@ from galewatch_lab.simulation.process import current
 from galewatch_lab.simulation.run import Scope, simulate
 from galewatch_lab.simulation.stage import PROGRESS_S
 from galewatch_lab.simulation.system_faults import TARGET_PORTS, address
+from galewatch_lab.simulation.system_stage import SystemStage
 from galewatch_lab.simulation.timeline import Broken
+from galewatch_lab.simulation.upgrades import Upgrades
+from tests.simulation.aimed_lives import LIVES
 
 
 async def _until(stage, condition, patience_s=PROGRESS_S):
@@ -51,6 +59,26 @@ async def deaf_leader(stage, _):
         await asyncio.sleep(1)
         for client in clients:
             client.cancel()
+        stage.network.cuts.clear()
+        await asyncio.sleep(1)
+
+
+async def leader_hands_over_in_mid_round(stage, _):
+    """Nobody hears it, so it stays the leader for a while, and may append nothing but the round's end."""
+
+    def in_mid_round():
+        leaders = [host for host in stage.log_hosts if host.member.leads]
+        return [one for one in leaders if (last := one.member.store.tail.last).count and not ends_round(last)]
+
+    for _ in range(10):
+        writers = [stage.spawn(stage._write_records()) for _ in range(10)]
+        await _until(stage, in_mid_round)
+        for old in in_mid_round():
+            stage.network.cuts |= {(old.name, other) for other in stage.machines if other != old.name}
+            old.processes["log"].call_soon(old.member.hand_over)
+        await asyncio.sleep(0.5)
+        for writer in writers:
+            writer.cancel()
         stage.network.cuts.clear()
         await asyncio.sleep(1)
 
@@ -103,19 +131,19 @@ async def lagging_gate(stage, _):
         await asyncio.sleep(1)
 
 
-async def _kill_callers(stage, then=None):
+async def _kill_callers(stage, count, then=None):
     """Each of the next few executors that hears from the target dies before it can report."""
     killed = []
 
     async def ambush(when):
-        if when == "after" and len(killed) < 4:
+        if when == "after" and len(killed) < count:
             killed.append(process := current())
             process.pause(float("inf"))
             stage.timeline.after(0, process.host.crash, process)
             await asyncio.sleep(0)
 
     with mock.patch.object(stage.faults, "_ambush", ambush):
-        await _until(stage, lambda: len(killed) == 4)
+        await _until(stage, lambda: len(killed) == count)
     if then:
         await then()
     await asyncio.sleep(3)
@@ -123,13 +151,14 @@ async def _kill_callers(stage, then=None):
 
 async def executor_restarts(stage, _):
     """It finds its machine's claim in the log."""
-    await _kill_callers(stage)
+    await _kill_callers(stage, 4)
 
 
 async def actuator_moves(stage, _):
-    """While attempts at the former one are unsettled."""
+    """While an attempt at the former one is unsettled."""
     order = {"name": "actuator", "value": f"http://target:{TARGET_PORTS[1]}", "key": "move"}
-    await _kill_callers(stage, lambda: stage.clients.order("POST", "settings", order))
+    stage.spawn(_order_drains(stage, "h12"))
+    await _kill_callers(stage, 1, lambda: stage.clients.order("POST", "settings", order))
 
 
 async def feeders_stall(stage, _):
@@ -287,7 +316,8 @@ async def backup_misses_an_attempt(stage, nemesis):
 
 async def snapshots_are_put_back(stage, nemesis):
     """Every machine goes back to before a drain, which is then ordered again. Only the target remembers."""
-    disasters, start, ran, called_at = Disasters(stage, nemesis), MockTarget._start, [], []
+    disasters, start, ran = Disasters(stage, nemesis), MockTarget._start, []
+    stage.faults.ambush_share = 0  # While the caller is frozen, nobody has read the refusal.
 
     def copy_data(host, *, back):
         folders = stage.data(host), stage.folder / "snapshots" / host.name
@@ -298,16 +328,11 @@ async def snapshots_are_put_back(stage, nemesis):
 
     async def drain_and_wait():
         await nemesis.await_recovery()
-        called_at.clear()
         await _order_drains(stage, "h12")
         await asyncio.sleep(8)
-        if not called_at:  # The stage paused the executor before its call, so nothing can have been noticed.
-            await stage.demand("the drain's call", lambda: bool(called_at), stage.timeline.now + RECOVERY_S)
-            await asyncio.sleep(2)
 
     def start_and_count(target, order, quirk, now):
         status, runs_until = start(target, order, quirk, now)
-        called_at.append(now)
         ran.extend([order.id] * bool(runs_until))
         return status, runs_until
 
@@ -347,6 +372,104 @@ async def refusal_goes_unread(stage, nemesis):
         await snapshots_are_put_back(stage, nemesis)
 
 
+def _surge(tenant, value=2):
+    return [{"tenant": tenant, "signal": "quota_used", "value": value}] * 3
+
+
+def _faults(*hosts):
+    return [{"host": host, "signal": "hw_errors", "value": 20} for host in hosts] * 3
+
+
+def _workers_by_zone(stage):
+    return [
+        [host.processes["replicas"] for host in stage.hosts if stage.machines[host.name].zone == zone]
+        for zone in range(ZONES)
+    ]
+
+
+def _pause(zones, duration_s):
+    for worker in chain(*zones):
+        worker.pause(duration_s)
+
+
+async def one_instance_fails(stage, _):
+    """After a deploy, one instance in three has errors."""
+    services = [service for service in INVENTORY.services if len(service.hosts) == 3]
+
+    async def report(seconds, first_rate):
+        for _ in range(seconds):
+            rates = [
+                {"service": one.id, "host": host, "signal": "error_rate", "value": rate}
+                for one in services
+                for host, rate in zip(one.hosts, [first_rate, 0, 0], strict=True)
+            ]
+            await stage.clients.send("incidents", rates)
+            await asyncio.sleep(1)
+
+    await report(4, 0)
+    await stage.clients.send(
+        "incidents", [{"service": one.id, "signal": "deploy", "text": "v1"} for one in services]
+    )
+    await report(6, 0.1)
+
+
+async def fact_follows_a_vote(stage, _):
+    """One zone alone has voted when a look-alike explains the symptom."""
+    _pause(_workers_by_zone(stage)[1:], 5)
+    await stage.clients.send("incidents", _surge("t0") + _surge("t1"))
+    await asyncio.sleep(2)
+    await stage.clients.send("incidents", [{"tenant": "t0", "signal": "launch", "value": 1}])
+    await asyncio.sleep(4)
+
+
+async def request_goes_stale(stage, _):
+    """A person asks for a drain on a prefix that is too old, both in entries and in seconds."""
+    prefix = (await stage.clients.order("GET", "head"))["position"]
+    await stage.clients.send("incidents", _surge("t1", 0) * 200)
+    await asyncio.sleep(3)
+    await stage.clients._ask(OperatorRequest("", 0, 0, 0, "stale", "drain_host", "h12", {}, prefix))
+
+
+async def answers_are_lost(stage, _):
+    """The target runs each call, drops its answer, and cannot say later what became of it."""
+    start = MockTarget._start
+    with mock.patch.object(MockTarget, "_start", lambda *given: (0, start(*given)[1])):
+        await _order_drains(stage, "h12")
+        await asyncio.sleep(8)
+
+
+async def budgets_run_out(stage, _):
+    """More hosts and tenants fail than the budgets allow, first one after the other and then all at once."""
+    for events in _faults("h7"), _faults("h10"), _faults(*(host.id for host in INVENTORY.hosts)):
+        await stage.clients.send("incidents", events)
+        await asyncio.sleep(1.5)
+    await stage.clients.send("incidents", [*chain(*(_surge(one.id) for one in INVENTORY.tenants[:-1]))])
+    await asyncio.sleep(2)
+
+
+async def budget_goes_during_a_vote(stage, _):
+    """A slot opens while its rack's budget has room. A person takes that before the votes come."""
+    _pause(_workers_by_zone(stage), 2)
+    await stage.clients.send("incidents", _faults("h9"))
+    await asyncio.sleep(0.5)
+    await _order_drains(stage, "h12")
+    await asyncio.sleep(5)
+
+
+async def workers_restart(stage, _):
+    """They must get from the gate the symptoms that began before. One zone's votes then stand for long."""
+    await stage.clients.send("incidents", [{"host": "h0", "signal": "burn_in", "value": 1}, *_faults("h0")])
+    for _ in range(3):
+        for worker in chain(*_workers_by_zone(stage)):
+            worker.host.crash(worker)
+        await asyncio.sleep(2)
+    _pause(_workers_by_zone(stage)[1:], 6)
+    await stage.clients.send("incidents", _surge("t0"))
+    for _ in range(12):
+        await stage.clients.send("incidents", _surge("t1", 0) * 100)
+        await asyncio.sleep(0.5)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -375,6 +498,21 @@ def majority_is_lost(stage, nemesis):
 
 
 @_alone
+def restored_in_place(stage, nemesis):
+    return Disasters(stage, nemesis)._restore_in_place()
+
+
+@_alone
+async def killed_and_upgraded(stage, nemesis):
+    """Decisions are made after the last seal, so only the marks hold their rows."""
+    with mock.patch.object(cadence.Cadence, "is_due", lambda *_: False):
+        await budgets_run_out(stage, nemesis)
+        await Upgrades(stage, nemesis)._killed()
+    stage.is_upgraded = True
+    await stage.demand_end("the upgrade", _order_drains(stage, "h13"), stage.timeline.now + RECOVERY_S)
+
+
+@_alone
 def gates_fail_on_an_entry(stage, nemesis):
     return Disasters(stage, nemesis)._fail_on_an_entry()
 
@@ -384,6 +522,11 @@ async def one_gate_alone_decides(stage, nemesis):
     """The four that will fail on that entry come to it late, and a client is watching the fifth."""
     sound, *failing = stage.timeline.rng.sample(stage.log_hosts, 5)
     prefix = (await stage.clients.order("GET", "head"))["position"]
+    stage.spawn(stage.clients.recorder.decisions(sound.name, 0, 1000, wait_s=1))
+    await asyncio.sleep(0.05)
+    await stage.clients.recorder.decisions(
+        sound.name, 0, 1000
+    )  # All that the poll must see is now confirmed.
     for host in failing:
         host.processes["gate"].pause(1)
     disaster = stage.spawn(Disasters(stage, nemesis)._fail_on_an_entry(failing, "decides"))
@@ -393,8 +536,52 @@ async def one_gate_alone_decides(stage, nemesis):
     await disaster
 
 
+@_alone
+async def one_gate_alone_decides_nothing(stage, nemesis):
+    """A good sample breaks a run of bad ones, and a client asks the only gate that has folded it. The others
+    then fail on it. Without it there is a need, at a position that the client had seen."""
+    sound, *failing = stage.timeline.rng.sample(stage.log_hosts, 5)
+    clients, apply, poisoned = stage.clients, Gate.apply, []
+
+    def failing_apply(gate, entries, *rest):
+        poisoned.extend(found := [one for one in entries if any(b.producer == "poison" for b in one.batches)])
+        if found and current().host in failing:
+            raise RuntimeError("a simulated bug")
+        return apply(gate, entries, *rest)
+
+    with mock.patch.object(Gate, "apply", failing_apply), mock.patch.object(clients, "hosts", [sound]):
+        await clients.send("incidents", _surge("t0")[:2])
+        for host in failing:
+            host.processes["gate"].pause(PROGRESS_S)
+        await clients.send("poison", _surge("t0", 0)[:1])
+        await clients.send("incidents", _surge("t0")[:1])
+        await asyncio.sleep(0.2)
+        await clients.send("incidents", _surge("t1", 0))
+        await clients.recorder.decisions(sound.name, 0, 1000)
+        await clients.recorder.decisions(sound.name, 0, 1000, wait_s=1)
+        for host in failing:
+            host.processes["gate"].pause(0)
+        await _until(stage, lambda: gates.entries_set_aside(stage.audit.entries))
+    await Disasters(stage, nemesis)._await_gates(poisoned[0])
+
+
+SCRIPTED = [
+    one_instance_fails,
+    fact_follows_a_vote,
+    request_goes_stale,
+    answers_are_lost,
+    budgets_run_out,
+    budget_goes_during_a_vote,
+    workers_restart,
+    restored_in_place,
+    killed_and_upgraded,
+    one_gate_alone_decides_nothing,
+]
+"""Nothing else goes wrong, and the seed draws little but the timing."""
 STORMS = {
+    **dict.fromkeys(SCRIPTED, Scope.SYSTEM),
     deaf_leader: Scope.LOG,
+    leader_hands_over_in_mid_round: Scope.LOG,
     holder_is_wiped: Scope.LOG,
     sync_fails_while_refilling: Scope.LOG,
     lagging_gate: Scope.SYSTEM,
@@ -416,12 +603,60 @@ STORMS = {
     follower_wakes_late: Scope.DISCOVERY,
 }
 PUT_BACK = {snapshots_are_put_back, refusal_goes_unread}
-QUIET = {*PUT_BACK, backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
+QUIET = {
+    *SCRIPTED,
+    *PUT_BACK,
+    actuator_moves,
+    backup_falls_behind,
+    backup_misses_an_attempt,
+    one_gate_alone_decides,
+}
 """The clients make no trouble of their own, so that the storm alone says what is decided."""
 
 
 async def _one_sample(clients, producer):
     await clients.send(producer, [{"host": "h0", "signal": "hw_errors", "value": 0}])
+
+
+def _opening(*, draws):
+    """With `draws`, the target can settle and the inventory churns. Executors are never ambushed."""
+    open_stage = SystemStage.open
+
+    async def open_as_told(stage):
+        stage.faults.ambush_share = 0
+        with mock.patch.object(stage.timeline, "chance", lambda share: draws and share >= 0.5):
+            await open_stage(stage)
+
+    return mock.patch.object(SystemStage, "open", open_as_told)
+
+
+def _plain(inventory=INVENTORY):
+    """Replicas never err, and the target has no quirks."""
+
+    def unerring(*_, seed):
+        """This seed gives each machine one worker, and the tenants' kinds an actuator of their own."""
+        return ReasonerSettings(0.2, 0.4, 0, seed=1)
+
+    stand_ins = {"Quirk": [], "ReasonerSettings": unerring, "with_instances": lambda _, same: same}
+    return mock.patch.multiple(system_stage, INVENTORY=inventory, **stand_ins)
+
+
+def _staging(aimed):
+    """Fixes what the storm needs, and a run would otherwise have to draw."""
+    if aimed in QUIET:
+        yield mock.patch.multiple(Clients, _produce=_one_sample, _operate=AsyncMock(), _churn=AsyncMock())
+    if aimed in PUT_BACK:
+        yield mock.patch.object(system_stage, "Quirk", [])
+    if aimed in SCRIPTED or aimed is groups_move:
+        yield from (_plain(), _opening(draws=False))
+    if aimed in (actuator_moves, backup_misses_an_attempt, refusal_goes_unread):
+        yield from (_plain(), _opening(draws=True))
+    if aimed is feeders_stall:  # Shards pick rows as workers do, and their check would come first.
+        yield from (_plain(with_instances(Random(0), INVENTORY)), _opening(draws=True))
+        yield from (
+            mock.patch.object(gates, "_LAYOUTS", [0]),
+            mock.patch.object(replicas, "_SAMPLED_SHARE", 0.5),
+        )
 
 
 def simulate_aimed(aimed, seed):
@@ -431,18 +666,15 @@ def simulate_aimed(aimed, seed):
         await stage.demand("an acknowledgement", lambda: stage.takes_orders, stage.timeline.now + RECOVERY_S)
         await aimed(stage, nemesis)
 
-    quiet = mock.patch.multiple(Clients, _produce=_one_sample, _operate=AsyncMock(), _churn=AsyncMock())
-    no_quirks = mock.patch("galewatch_lab.simulation.system_stage.Quirk", [])
-    with (
-        mock.patch.object(Nemesis, "storm", storm),
-        quiet if aimed in QUIET else nullcontext(),
-        no_quirks if aimed in PUT_BACK else nullcontext(),
-    ):
+    with ExitStack() as stack:
+        for patch in mock.patch.object(Nemesis, "storm", storm), *_staging(aimed):
+            stack.enter_context(patch)
         return simulate(STORMS[aimed], seed)
 
 
-if __name__ == "__main__":
-    name, first, count = sys.argv[1], *map(int, sys.argv[2:])
-    outcomes = (simulate_aimed(globals()[name], seed) for seed in range(first, first + count))
-    failed = next((outcome for outcome in outcomes if outcome.failure), None)
-    print(json.dumps({"failures": {failed.seed: failed.failure} if failed else {}}))
+AIMED = {storm.__name__: partial(simulate_aimed, storm) for storm in STORMS} | LIVES
+
+
+def simulate_named(name, seed):
+    """The name is a storm's, or one of the simulator's scopes."""
+    return AIMED[name](seed) if name in AIMED else simulate(Scope(name), seed)
