@@ -2,7 +2,10 @@
 
 from collections.abc import Container
 
-from galewatch.policy.inventory import Inventory, Patch
+import msgspec
+
+from galewatch.errors import InvalidInput
+from galewatch.policy.inventory import Inventory, Patch, decode_patch
 from galewatch.policy.sites.names import UNNAMED, site_of
 from galewatch.policy.sites.patches import ids_in, with_own_names, with_site_labels, with_whole_ids
 from galewatch.policy.sites.stand_ins import real_tenants
@@ -17,8 +20,17 @@ def as_inventory(patch: Patch) -> Inventory:
 
 
 def for_the_log(patch: Patch, site: str | None, named_sites: Container[str]) -> Patch:
-    """Takes a patch in the own names of a `site`, or with no site one that gives whole ids."""
-    return with_whole_ids(patch, site) if site else with_site_labels(patch, named_sites)
+    """Takes a patch in the own names of a `site`, or with no site one that gives whole ids.
+
+    Gates hold what is logged to the limits, so it is refused if the prefix or the labels take it past one.
+    """
+    logged = with_whole_ids(patch, site) if site else with_site_labels(patch, named_sites)
+    try:
+        return patch if logged == patch else decode_patch(msgspec.msgpack.encode(logged))
+    except msgspec.ValidationError as error:
+        raise InvalidInput(
+            f"inventory: with its site's prefix and two labels, it is too long: {error}"
+        ) from None
 
 
 def sites_replaced_by(inventory: Inventory, site: str | None, named_sites: Container[str]) -> set[str]:
