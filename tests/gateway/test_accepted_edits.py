@@ -110,7 +110,7 @@ def test_a_patch_that_its_site_takes_past_a_limit_is_refused_with_the_cause(site
 @pytest.mark.parametrize("seed", range(6))
 def test_no_gate_fails_on_what_a_gateway_accepts(seed):
     draw, editor, cluster, taken = random.Random(seed), Editor(seed), Cluster(), Counter()
-    for editor.turn in range(150):  # noqa: B020
+    for editor.turn in range(150):
         site, how = draw.choice(["east", None]), draw.choices(["patch", "inventory", "policy"], [20, 1, 1])[0]
         patch = editor.patch(without_east(cluster.world))
         if site or how == "inventory":  # It must bring all that it refers to.

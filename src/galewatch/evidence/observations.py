@@ -31,6 +31,7 @@ from galewatch.evidence.deploys.storage.histories import Histories
 from galewatch.evidence.deploys.storage.holes import Hole
 from galewatch.evidence.deploys.updates import backlog
 from galewatch.evidence.deploys.updates.deploys import Deploys
+from galewatch.evidence.deploys.updates.floods import Floods
 from galewatch.evidence.deploys.updates.moves import Moves
 from galewatch.evidence.deploys.updates.rollouts import Rollouts, bears_on_versions
 from galewatch.evidence.exporters import Exporters, tell_rows
@@ -237,7 +238,7 @@ class Observations(Readings):
         samples = resolver.samples
         fold = Fold(samples.columns, samples.optional_columns, samples.spans, self._exporters.watched)
         cursor, positions, numbers = fold.cursor, samples.positions.data, samples.series
-        contests = deque[tuple[int, list[int]]]()
+        contests, floods = deque[tuple[int, list[int]]](), Floods(samples)
 
         def fold_before(end: int) -> None:
             if cursor.next == len(positions) or positions[cursor.next] >= end:
@@ -277,7 +278,7 @@ class Observations(Readings):
                     backlog.judge_again(deploys, self)
                 if why & LATECOMER:
                     self._hear_latecomer(samples, at, samples.spans[cursor.span][1])
-                if why & STATEMENT:
+                if why & STATEMENT and not floods.passes_over(at, self.world):
                     self._statements.hear(samples, at, samples.spans[cursor.span][1])
                 if why & SCRAPED:
                     self._hear_up(samples, at, samples.spans[cursor.span][1])

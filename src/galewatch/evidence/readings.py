@@ -184,6 +184,12 @@ class Readings:
         """The position at which a reading, a fact's value or a service's notices last changed."""
         return self.changed.item(series)
 
+    def last_changed_at(self, series: list[int]) -> int:
+        """The latest `changed_at` among them, or 0."""
+        if len(series) <= FEW_SERIES:
+            return max(map(self.changed.item, series), default=0)
+        return int(self.changed.take(series).max())
+
     # The fleet's numbers
 
     def own_series(self, fleet_series: Iterable[int]) -> list[int]:

@@ -467,6 +467,12 @@ class Topology(Mapping[str, Service]):
         ready: Numbers = instances[self.columns["ready"].take(instances) == 1]
         return ready
 
+    def on_unready_hosts(self, instances: Numbers) -> Numbers:
+        """Returns those among them. Its cost does not grow with the number of such hosts."""
+        hosts = self.catalog.hosts.take(self.catalog.instances["host"].take(instances))
+        found: Numbers = instances[np.fromiter(map(self.unready_hosts.__contains__, hosts), np.bool_)]
+        return found
+
     def census(self, service: int) -> Census:
         if (census := self.censuses.get(service)) is None:
             census = self.censuses[service] = self._count(service)

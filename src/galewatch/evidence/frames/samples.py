@@ -141,15 +141,19 @@ class Samples:
 
     def frames_of(self, rows: Integers) -> Iterator[tuple[Frame, int, int]]:
         """Yields each frame that has some of these ascending rows, and their bounds among those."""
+        return ((self.frames[span], start, stop) for span, start, stop in self.spans_of(rows))
+
+    def spans_of(self, rows: Integers) -> Iterator[tuple[int, int, int]]:
+        """As `frames_of`, with the number of each span."""
         if len(rows):
             positions = self.positions.take(rows)
             low, high = (bisect_right(self.spans, (positions.item(at), math.inf)) for at in (0, -1))
             bounds = positions.searchsorted([first for first, _ in self.spans[low:high]]).tolist()
-            for frame, start, stop in zip(
-                self.frames[low - 1 : high], [0, *bounds], [*bounds, len(rows)], strict=True
+            for span, start, stop in zip(
+                range(low - 1, high), [0, *bounds], [*bounds, len(rows)], strict=True
             ):
                 if start < stop:
-                    yield frame, start, stop
+                    yield span, start, stop
 
     def located_details_of(self, rows: Integers) -> Iterator[tuple[int, int, int, bytes, bytes]]:
         """For each of `frames_of`, yields those bounds, its first position, and its `located_details`."""

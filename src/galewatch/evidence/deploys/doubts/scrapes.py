@@ -25,8 +25,7 @@ def is_mostly_down(found: Premises) -> bool:
     if service in topology.unconfirmed or not has_unheard_instances(topology, service):
         return service in topology.unconfirmed
     slots = topology.instances_of("service", service)
-    down_hosts = [world.targets["host"][name] for name in topology.unready_hosts]
-    slots = slots[~np.isin(world.catalog.instances["host"][slots], down_hosts)]
+    slots = np.setdiff1d(slots, topology.on_unready_hosts(slots))
     well = set(topology.ready_among(slots).tolist())
     for premise in found.action.when:
         signal = world.policy.conditions[premise.condition].signal

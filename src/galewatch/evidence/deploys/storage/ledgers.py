@@ -13,7 +13,6 @@ decoded, its departed are indexed, and late samples are put into it together, wh
 import heapq
 import math
 from collections.abc import Iterator, MutableMapping
-from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
@@ -48,11 +47,9 @@ class CalmMoves(msgspec.Struct, frozen=True, array_like=True, gc=False):
     moves: tuple[CalmMove, ...] = ()
     """The oldest first."""
 
-    def came_at(self, instance: int) -> float:
-        for move in reversed(self.moves):
-            if instance in move.came:
-                return move.time
-        return -math.inf
+    def came_at(self, instances: set[int]) -> dict[int, float]:
+        """When each last came, if one of these moves brought it."""
+        return {slot: move.time for move in self.moves for slot in instances.intersection(move.came)}
 
 
 NO_MOVES = CalmMoves()
@@ -63,11 +60,36 @@ class _Open:
         self.ledger = ledger
         self.later: dict[int, InstancePeriod] = {}
         """By their places in `ledger.departed`, which they have yet to take."""
+        self._by_slot: dict[int, int] = {}
+        self._by_id: dict[str, list[int]] = {}
+        self._indexed = 0
+        """So many of `ledger.departed` have their places in those two. A slot has only its last."""
 
-    @cached_property
-    def places(self) -> dict[int, int]:
-        """By slot: of its last period in `ledger.departed`."""
-        return {period.slot: at for at, period in enumerate(self.ledger.departed)}
+    def last_period(self, slot: int) -> tuple[int, InstancePeriod | None]:
+        self._index()
+        return (-1, None) if (at := self._by_slot.get(slot)) is None else self._period_at(at)
+
+    def periods_named(self, id_: str) -> list[tuple[int, InstancePeriod]]:
+        self._index()
+        return list(map(self._period_at, self._by_id.get(id_, ())))
+
+    def _period_at(self, at: int) -> tuple[int, InstancePeriod]:
+        return at, self.later.get(at) or self.ledger.departed[at]
+
+    def _index(self) -> None:
+        departed = self.ledger.departed
+        for at in range(self._indexed, len(departed)):
+            self._by_slot[departed[at].slot] = at
+            self._by_id.setdefault(departed[at].id, []).append(at)
+        self._indexed = len(departed)
+
+    def follow(self, ledger: VersionLedger) -> bool:
+        """Takes a ledger that was made from its own, unless periods have been dropped. Says if it did."""
+        old, new = self.ledger.departed, ledger.departed
+        is_longer = len(new) >= len(old) and new[0] is old[0] and new[len(old) - 1] is old[-1]
+        if keeps_places := new is old or (is_longer and not self.later):
+            self.ledger = ledger
+        return keeps_places
 
 
 class Ledgers(MutableMapping[int, VersionLedger]):
@@ -127,17 +149,17 @@ class Ledgers(MutableMapping[int, VersionLedger]):
             self._open[series] = _Open(ledger)
         return ledger
 
-    def last_period(self, series: int, slot: int) -> InstancePeriod | None:
-        """Of an instance that has left."""
-        opened = self._opened(series)
-        if (at := opened.places.get(slot)) is None:
-            return None
-        return opened.later.get(at) or opened.ledger.departed[at]
+    def last_period(self, series: int, slot: int) -> tuple[int, InstancePeriod | None]:
+        """Of an instance that has left, with its place."""
+        return self._opened(series).last_period(slot)
 
-    def replace_last_period(self, series: int, period: InstancePeriod) -> None:
+    def periods_named(self, series: int, id_: str) -> list[tuple[int, InstancePeriod]]:
+        """Likewise all of those that had this id."""
+        return self._opened(series).periods_named(id_)
+
+    def replace_period(self, series: int, at: int, period: InstancePeriod) -> None:
         """The ledger must have been written since its last calm move."""
-        opened = self._opened(series)
-        opened.later[opened.places[period.slot]] = period
+        (opened := self._opened(series)).later[at] = period
         if series not in self._open:
             self._complete(series, opened)
 
@@ -196,9 +218,7 @@ class Ledgers(MutableMapping[int, VersionLedger]):
         """The ledger must be made from what a read has given."""
         self.calm.pop(series, None)
         self.written[series] = ledger
-        if (opened := self._open.get(series)) and opened.ledger.departed is ledger.departed:
-            opened.ledger = ledger
-        elif opened:
+        if (opened := self._open.get(series)) and not opened.follow(ledger):
             del self._open[series]
 
     def put_away(self, series: int, ledger: VersionLedger) -> None:

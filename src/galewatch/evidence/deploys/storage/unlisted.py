@@ -10,7 +10,6 @@ import math
 import struct
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
-from itertools import pairwise
 
 import msgspec
 from msgspec.structs import replace
@@ -154,10 +153,8 @@ class Unlisted:
         rows += start
         are_named = list(map(samples.stray_instances.__contains__, samples.positions.take(rows).tolist()))
         rows = rows[are_named]
-        bounds = samples.positions[rows].searchsorted([first for first, _ in samples.spans]).tolist()
-        for (_, time), (first, end) in zip(samples.spans, pairwise([*bounds, len(rows)]), strict=True):
-            if first == end:
-                continue
+        for span, first, end in samples.spans_of(rows):
+            time = samples.spans[span][1]
             spent = set[int]()
             for row, name, host in _named(samples, rows[first:end].tolist(), signals, world):
                 if (partition := partition_of("service", name[1])) in spent:

@@ -227,7 +227,8 @@ class Deploys:
             return False
         ledgers, deploys = self._histories.ledgers, self._world.deploy_series_of(series)
         (slot,) = self._observations.fleet_instances([self._world.instance_of(series)])
-        if (period := ledgers.last_period(deploys, slot)) is None or time > period.left + LATE_S:
+        at, period = ledgers.last_period(deploys, slot)
+        if period is None or time > period.left + LATE_S:
             return False
         if time - self._world.policy.unknown_after_s <= ts <= period.left and not math.isnan(value):
             ledger, history = ledgers.outline(deploys), self._histories.by_series.get(deploys)
@@ -236,7 +237,7 @@ class Deploys:
                 ledger = ledger.due_by(self._observations.time)
             self._histories.put(deploys, ledger)
             sample = self._observations.numbers.fleet_number(series), variant, ts, value, position
-            ledgers.replace_last_period(deploys, self.pasts.with_late_sample(period, sample))
+            ledgers.replace_period(deploys, at, self.pasts.with_late_sample(period, sample))
         return True
 
     def _can_wait_for_a_poll(self, series: int, history: History, time: float) -> bool:

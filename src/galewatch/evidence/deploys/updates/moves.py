@@ -84,12 +84,13 @@ class Moves:
         if not totals:
             return False
         ended, reported, found = [], math.inf, self._pasts.parting.found
+        came_at = calm.came_at(set(map(self._fleet_slot, left))) if calm.moves else EMPTY
         for slot in left:
             period = self._period(service, slot, topology.instance_version(slot), totals, time, is_realiased)
             if not found.is_calm or period.is_named != is_listed:
                 return False
-            if calm.moves and (since := calm.came_at(period.slot)) > -math.inf:
-                period = replace(period, since=since)
+            if period.slot in came_at:
+                period = replace(period, since=came_at[period.slot])
             ended.append(period)
             reported = min(reported, found.first_ts)
         if left or joined:

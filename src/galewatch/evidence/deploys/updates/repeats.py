@@ -8,6 +8,7 @@ other.
 
 import math
 from collections.abc import Iterable
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -105,15 +106,16 @@ def has_fired_since(
     """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
     (ts, position), world = since, observations.world
     if ledger.departed or ledger.early:
-        departed = (observations.histories.pasts.opened(one) for one in ledger.departed if one.left >= ts)
+        lately = takewhile(lambda period: period.left >= ts, reversed(ledger.departed))
+        departed = map(observations.histories.pasts.opened, lately)
         kept = [*ledger.early.values(), *(its for one in departed for its in (one.traces, one.early))]
         if _show_firing(ts, (traces for its in kept for traces in its.values())):
             return True
     for name in shares:
         series = world.series_about(world.policy.conditions[name].signal, "service", service)
-        if not (changed_at := max(map(observations.changed_at, series), default=0)):
+        if not (changed_at := observations.last_changed_at(series)):
             continue
-        if any(map(observations.fires, series)):
+        if observations.firing(series):
             return True
         tables = observations.tables
         if changed_at > position and _show_firing(

@@ -5,7 +5,7 @@ writes to the service's ledger, so it does the same whether or not a deploy's no
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import cached_property
 
@@ -170,21 +170,13 @@ class Rollouts:
 
     def _follow_displaced(self) -> None:
         """Their late samples may now be dropped, or be filed under another instance."""
-        histories, ids = self._observations.histories, defaultdict[str, set[str]](set)
+        histories, ledgers = self._observations.histories, self._observations.histories.ledgers
         for service, id_ in self._touched.displaced:
-            ids[service].add(id_)
-        for service, its in ids.items():
-            ledger = histories.ledgers.get(series := histories.series_of(service) or 0, BLANK)
-            departed = tuple(
-                replace(one, is_lost=True)
-                if one.id in its
-                and self._time <= one.left + LATE_S
-                and _has_labels(histories.pasts.unpacked(one).traces)
-                else one
-                for one in ledger.departed
-            )
-            if departed != ledger.departed:
-                histories.put(series, replace(ledger, departed=departed))
+            for at, period in ledgers.periods_named(series := histories.series_of(service) or 0, id_):
+                may_be_sent = self._time <= period.left + LATE_S and not period.is_lost
+                if may_be_sent and _has_labels(histories.pasts.unpacked(period).traces):
+                    histories.put(series, ledgers.outline(series))
+                    ledgers.replace_period(series, at, replace(period, is_lost=True))
 
     def _follow_labels(self, service: str, old: dict[str, str]) -> None:
         histories = self._observations.histories
@@ -367,16 +359,16 @@ class Rollouts:
 
     def _are_most_ready(self, service: int, version: str) -> bool:
         """Of its instances on a version. Those on a host that is not ready say nothing of the version."""
-        topology, catalog = self._topology, self._world.catalog
+        topology = self._topology
         total, ready = count_on(topology.census(service), version)
         if 2 * ready >= total or not topology.unready_hosts:
             return 2 * ready >= total
-        slots = topology.instances_of("service", service)
-        down = [self._world.targets["host"][name] for name in topology.unready_hosts]
-        for slot in slots[np.isin(catalog.instances["host"][slots], down)].tolist():
-            if bounded(topology.instance_version(slot) or version) == version:
-                total, ready = total - 1, ready - topology.is_ready(slot)
-        return 2 * ready >= total
+        down = topology.on_unready_hosts(topology.instances_of("service", service))
+        totals, readies = (
+            Counter(topology.instance_versions.take(slots)) for slots in (down, topology.ready_among(down))
+        )
+        excused = count_on({listed: Count(totals[listed], readies[listed]) for listed in totals}, version)
+        return 2 * (ready - excused.ready) >= total - excused.total
 
     def _with_cut_short(
         self, ledger: VersionLedger, service: int, history: History, left: list[int]
