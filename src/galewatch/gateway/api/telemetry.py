@@ -28,6 +28,7 @@ from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http.http import (
     BACKEND,
     INTAKE,
+    IS_STORED,
     RECONNECT,
     as_json_errors,
     authorize_sender,
@@ -192,6 +193,7 @@ async def _take(
         backend.siblings.ups.hear(_ups_in(collected), backend.local_machine.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
     await store(backend, intake, channel(request), sender, collected)
+    request[IS_STORED] = True
     request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return collected
 

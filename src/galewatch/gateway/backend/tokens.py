@@ -11,6 +11,8 @@ from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 
+REVOKED_NAMES_MAX = 10_000
+
 
 class TokenCopy:
     def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
@@ -19,6 +21,8 @@ class TokenCopy:
         self._first = Grant.of(FIRST_TOKEN, digest, EVERY_RIGHT, author="init")
         self._tokens: Tokens | None = None
         self._by_digest: dict[str, Grant] = {}
+        self._names = {digest: FIRST_TOKEN}
+        """By digest, also of those that have been revoked since this process started."""
         self.basis = Basis(generation=-1, tokens_index=0)
         self._fetching = asyncio.Lock()
 
@@ -41,6 +45,10 @@ class TokenCopy:
             return self._first
         return self._by_digest.get(digest)
 
+    def name_of(self, digest: str) -> str | None:
+        """Returns the name that a token has, or lately had. That gives it no right."""
+        return self._names.get(digest)
+
     async def recall(self) -> None:
         """With no copy and no quorum, takes the tokens that the nearest member has committed.
 
@@ -54,6 +62,9 @@ class TokenCopy:
     def _take(self, tokens: Tokens) -> None:
         self._tokens, self._by_digest = tokens, {grant.digest: grant for grant in tokens.granted.values()}
         self._by_digest |= tokens.logins
+        revoked = [pair for pair in self._names.items() if pair[0] not in self._by_digest]
+        self._names = dict(revoked[-REVOKED_NAMES_MAX:]) | {self._first.digest: FIRST_TOKEN}
+        self._names |= {grant.digest: grant.name for grant in tokens.granted.values()}
 
     async def reach(self, head: Head) -> None:
         """Makes the copy at least as new as the head."""

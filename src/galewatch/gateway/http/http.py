@@ -32,6 +32,8 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 BACKEND = web.AppKey("backend", Backend)
 INTAKE = web.AppKey("intake", Intake)
 RECONNECT = web.RequestKey("reconnect", bool)
+IS_STORED = web.RequestKey("is_stored", bool)
+"""Its sound records are stored, even if the answer is an error about the others."""
 
 IDEMPOTENCY_KEY = "Idempotency-Key"
 KEY_MAX, REASON_MAX = 200, 1000
@@ -237,12 +239,13 @@ def channel(request: web.Request) -> str:
     return channel_of(grant_of(request).name, request.path)
 
 
-def _note_refusal(request: web.Request, error: Unavailable) -> None:
-    """Every 503 passes here. It goes by the tokens last read, since the log may be out of reach."""
+def _note_refusal(request: web.Request, cause: str) -> None:
+    """Every error passes here. Heartbeats are as lost with a bad batch or an expired token as with a 503."""
     route, token = _ROUTES_OF_EVIDENCE.get(request.path), _bearer(request)
-    if route and token and (grant := request.app[BACKEND].tokens.find(token_digest(token))):
-        sender = _sender(request, grant.name)
-        request.app[INTAKE].holdups.note_refusal(channel_of(grant.name, route), sender, str(error))
+    if not route or not token or request.get(IS_STORED):
+        return
+    if name := request.app[BACKEND].tokens.name_of(token_digest(token)):
+        request.app[INTAKE].holdups.note_refusal(channel_of(name, route), _sender(request, name), cause)
 
 
 @web.middleware
@@ -251,32 +254,37 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except Refusal as error:
         more = {} if error.prefix is None else {"prefix": error.prefix}
-        return _error(
-            {NOT_FOUND: 404, FORBIDDEN: 403}.get(error.code, 409), error.code, str(error), None, **more
-        )
+        status = {NOT_FOUND: 404, FORBIDDEN: 403}.get(error.code, 409)
+        return _error(request, status, error.code, str(error), None, **more)
     except InvalidInput as error:
-        return _error(400, "invalid", str(error))
+        return _error(request, 400, "invalid", str(error))
     except RecursionError:
-        return _error(400, "invalid", "the body is nested too deeply")
+        return _error(request, 400, "invalid", "the body is nested too deeply")
     except Expired as error:
-        return _error(410, "expired", str(error))
+        return _error(request, 410, "expired", str(error))
     except Unavailable as error:
-        _note_refusal(request, error)
-        return _error(503, "unavailable", str(error), {"Retry-After": "1"})
+        return _error(request, 503, "unavailable", str(error), {"Retry-After": "1"})
     except web.HTTPError as error:
         headers = {"WWW-Authenticate": "Bearer"} if error.status == 401 else {}
         code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
-        return _error(error.status, code, error.text or error.reason, headers)
+        return _error(request, error.status, code, error.text or error.reason, headers)
     except web.HTTPException:
         raise  # A redirect.
     except Exception as error:
         log.exception("%s %s failed", request.method, request.path)
-        return _error(500, "internal", f"a fault in Galewatch, which this machine has logged: {error!r}")
+        cause = f"a fault in Galewatch, which this machine has logged: {error!r}"
+        return _error(request, 500, "internal", cause)
 
 
 def _error(
-    status: int, code: str, message: str, headers: dict[str, str] | None = None, **more: int
+    request: web.Request,
+    status: int,
+    code: str,
+    message: str,
+    headers: dict[str, str] | None = None,
+    **more: int,
 ) -> web.Response:
+    _note_refusal(request, message)
     if len(message) > MESSAGE_CHARACTERS_MAX:
         half = MESSAGE_CHARACTERS_MAX // 2
         message = f"{message[:half]} ... {message[-half:]}"

@@ -82,7 +82,7 @@ class Holdups:
 
     def _note(self, channel: str, cause: str, now: float) -> None:
         self._held_back.add(channel)
-        if cause.startswith(OVERLOADED):  # Any other cause has a page of its own.
+        if cause.startswith(OVERLOADED):  # The sender can mend any other cause, or it has its own page.
             spell = self._overloads.setdefault(channel, _Spell(now, now))
             spell.last, spell.requests, spell.cause = now, spell.requests + 1, cause
 
