@@ -57,3 +57,4 @@ Tests of particular fixes, and reviews of changed checks:
 - [Testing the shared log of an upgrade, the archive's fixes, and drills](testing-the-shared-log-of-an-upgrade.md)
 - [An independent test of the speed work](testing-the-speed-work.md)
 - [Testing throttles, logins and copies](testing-throttles-logins-and-copies.md)
+- [Testing the clients and connectors for 0.11.0](0.11.0-connectors.md)
