@@ -26,6 +26,7 @@ from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.memory import Memory, OrderAnswer, remember
 from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest
+from galewatch.gate.state.served_kinds import check_kinds, check_site_kinds
 from galewatch.gate.state_diff import refill
 from galewatch.policy.schema import Policy
 
@@ -64,6 +65,8 @@ class FleetOrders:
                 controls.check_prefix(order, clock)
                 controls.set_mode(order, clock.position)
             case records.Setting() if records.role_of(order.name) == sites.ROLE:
+                if order.value:
+                    check_kinds({"actuator": sites.fields_in(order.value).actuator}.get, self._summary.policy)
                 self._sites.set_named(order)
             case records.Setting():
                 self._check_setting(order)
@@ -99,6 +102,7 @@ class FleetOrders:
         """Checks the limits here, and not in a gateway, so that two orders that race cannot both pass."""
         controls, role = self._controls, records.role_of(order.name)
         self._sites.check_setting(order)
+        check_kinds({order.name: order.value}.get, self._summary.policy)
         if not order.value or controls.setting(order.name):
             return
         if role == "actuator" and len(controls.actuators) >= ACTUATORS_MAX:
@@ -125,6 +129,9 @@ class FleetOrders:
         if objection:
             raise InvalidInput(f"policy: actions: {objection.cause}")
         if command.verdict is None:
+            if isinstance(order := command.order, records.Configure) and order.policy:
+                check_kinds(self._controls.setting, order.policy)
+                check_site_kinds(self._controls.sites.values(), order.policy)
             self._accept(command)
         return command.verdict
 

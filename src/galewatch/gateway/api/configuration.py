@@ -20,6 +20,7 @@ from galewatch.discovery.logged import LoggedSite
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.memory import OrderAnswer
+from galewatch.gate.state.served_kinds import check_kinds, check_site_kinds
 from galewatch.gate.trial import SMALL_PATCH_BYTES
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import (
@@ -35,7 +36,6 @@ from galewatch.gateway.api.replacement import Replacement
 from galewatch.gateway.api.site_parameter import named_site
 from galewatch.gateway.backend import fleet_jobs
 from galewatch.gateway.backend.backend import SLOW_S, Backend
-from galewatch.gateway.backend.settings import check_kinds, check_site_kinds
 from galewatch.gateway.http.http import (
     BACKEND,
     INTAKE,

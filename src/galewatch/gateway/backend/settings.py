@@ -7,7 +7,6 @@ import contextlib
 import math
 import re
 import secrets
-from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
@@ -23,13 +22,13 @@ from galewatch.errors import InvalidInput
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state import sites
 from galewatch.gate.state.controls import Controls, check_tenants
-from galewatch.gate.state.sites import Site, SiteFields
+from galewatch.gate.state.served_kinds import check_kinds
+from galewatch.gate.state.sites import SiteFields
 from galewatch.gateway.backend import sign_on
 from galewatch.ingest import site_match
 from galewatch.log.archive.archive import check_address
 from galewatch.log.ledger import retention
 from galewatch.policy.schema import Policy
-from galewatch.policy.verbs import verb_problem
 from galewatch.replica.models import setting as reasoner
 from galewatch.trouble import Trouble
 
@@ -95,15 +94,6 @@ def check_source_url(
                 raise sites.same_source(other.name)
 
 
-def check_site_kinds(named_sites: Iterable[Site], policy: Policy) -> None:
-    """As `check_kinds`, for the kinds that go to the sites' own actuators."""
-    for site in [site for site in named_sites if kubeconfig_in(site.actuator or "")][:1]:
-        try:
-            check_kinds({"actuator": site.actuator}.get, policy)
-        except InvalidInput as error:
-            raise InvalidInput(f"{site.setting}: {error}") from None
-
-
 def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, CredentialsRequest | None]:
     """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
     if role_of(name) in (
@@ -165,15 +155,6 @@ def _seconds_until_healing(text: str) -> float:
         f"{HEAL_AFTER} must be {NEVER}, or from {HEAL_AFTER_S_MIN} to {HEAL_AFTER_S_MAX} seconds,"
         f" and {text[:40]!r} is neither"
     )
-
-
-def check_kinds(setting: Callable[[SettingName], str | None], policy: Policy) -> None:
-    """An action that its actuator cannot do would otherwise come to light only in an incident."""
-    named = policy.named_actuators()
-    for kind, action in policy.actions.items():
-        name = named.get(kind, "actuator")
-        if kubeconfig_in(setting(name) or "") and (problem := verb_problem(kind, action)):
-            raise InvalidInput(f"the {name} {problem}")
 
 
 def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) -> str | None:
