@@ -257,6 +257,22 @@ def test_3261_a_signal_keeps_its_of_while_an_action_or_a_veto_awaits_its_recover
     assert ("changes the `of` of hw_errors" in answer.message) == bool(answer.error) == (state != "undone")
 
 
+@pytest.mark.parametrize("new_name", [b"host_faulty", b"disk_faulty"])
+@pytest.mark.parametrize("of", [b"host", b"instance"])
+def test_a_condition_reads_no_other_sort_of_signal_while_an_action_awaits_its_recovery(
+    rig, drain, of, new_name
+):
+    edited = DEFAULT.replace(b"signal: hw_errors", b"signal: disk_errors").replace(b"host_faulty", new_name)
+    edited = edited.replace(
+        b"  hw_errors: {of: host", b"  disk_errors: {of: %s}\n  hw_errors: {of: host" % of
+    )
+    rig.finish(drain)
+    answer = rig.configure(edited)
+    assert (
+        ("disk_errors in place of hw_errors" in answer.message) == bool(answer.error) == (of == b"instance")
+    )
+
+
 def test_a_deploy_resets_an_instance_that_is_out_of_the_inventory(rig):
     without = small_inventory()
     without["services"][5]["hosts"].remove("h5")

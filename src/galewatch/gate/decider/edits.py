@@ -11,6 +11,7 @@ from operator import itemgetter
 from msgspec.structs import replace
 
 from galewatch.actuators.credentials import place_of
+from galewatch.evidence.conditions.signal_changes import former_signals_of
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.aftermath.expiry import Expiry
 from galewatch.gate.decider.target_state import (
@@ -109,16 +110,23 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
 
 
 def _regrouped_kinds(old: Policy, new: Policy) -> dict[str, str]:
-    """A signal's series start afresh under another `of`, so a healthy one could pass for a recovery."""
-    changed = {
-        name for name in old.signals.keys() & new.signals if old.signals[name].of != new.signals[name].of
-    }
+    """Under another `of`, nothing says which series stands for one that fired. So a healthy one could pass
+    for a recovery, whether the signal itself changes or a condition comes to read another."""
+    causes = {}
+    for name, condition in new.conditions.items():
+        for former in () if condition.any else former_signals_of(name, old, new):
+            was, now = old.conditions[former].signal, condition.signal
+            if old.signals[was].of != new.signals[now].of:
+                causes[former] = f"and this reads {now} in place of {was}, and their `of` differs"
+    for name, condition in old.conditions.items():
+        if (signal := condition.signal) in new.signals and old.signals[signal].of != new.signals[signal].of:
+            causes[name] = f"and this changes the `of` of {signal}"
     return {
-        kind: f"and this changes the `of` of {signal}, which forgets the series that fired"
+        kind: f"{causes[name]}, which forgets the series that fired"
         for kind, action in old.actions.items()
         for premise in action.when
         for name in old.members(premise.condition)
-        if (signal := old.conditions[name].signal) in changed
+        if name in causes
     }
 
 
