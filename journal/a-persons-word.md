@@ -83,7 +83,7 @@ So each patch tells the arbiter which hosts and services lost an instance. The p
 
 The checker found the opposite fault (bug 3240). A retraction from *before* a recovery counted as taking it away, so any later retraction brought the veto back. Only retractions since the veto's end count now.
 
-Two gaps stay. While a veto *stands*, a pod that leaves on false healthy samples is no departure, even once they are retracted. And nothing places an unlisted pod that has no symptom, so only the actuator can check its host, as Kubernetes's does.
+Two gaps stayed, until bugs [5022](bug-5022-a-veto-is-passed.md) and [5025](bug-5025-act-names-another-host.md). While a veto *stands*, a pod that leaves on false healthy samples is no departure, even once they are retracted. And nothing places an unlisted pod that has no symptom, so only the actuator can check its host, as Kubernetes's does.
 
 These held: 17 scripts of earlier releases on vetoes, holds, late lifts and budgets, and a repeated timed hold under one key. With the fixes taken out, the tests of the upgrade, the real cluster and the console failed.
 

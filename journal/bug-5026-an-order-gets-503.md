@@ -29,3 +29,18 @@ The reserve now grows by twice the snapshot, which allows for its updates, in st
 **Test.** `tests/log/storage/test_full_backlog.py`.
 
 **Cost.** No disk for a snapshot under 2 MiB, and about 170 MB at the limit of producers.
+
+## Settings spend the reserve
+
+`archive` and `retention_s` are taken on full disks, and enough of them left no room for a stop. The leader now declines them once no majority has a quarter of its reserve left. Members say so in their replies to heartbeats. A count at the leader would have started again at each election.
+
+**Test.** `test_those_settings_cannot_spend_the_room_that_a_stop_needs`.
+
+## What stays open
+
+Both are in `tests/known_bugs/test_log.py`.
+
+- A disk that is already full cannot enlarge its reserve. If the snapshot then outgrows it, that member cannot help with a stop (bug 5360).
+- Three disks that fill at a stroke, under more writes than the reserve, still hold a stop up ([bug 235](bug-235-clocks-full-disks-and-gates-down.md)).
+
+A fixed reserve for the worst case would end both: 64 MiB in flight, an entry of 128 MiB and twice a snapshot of 85 MB, or about 380 MB on each disk. That is nothing in production, but nearly 2 GB for each local cluster, of which the tests run dozens at once. It was not built.

@@ -9,3 +9,8 @@
 **Tests.** `tests/gate/orders/test_scopes.py`.
 
 **Cost.** None on any hot path, so nothing was timed.
+
+## A release that another's had overtaken
+
+In the console, Bob's release of his own hold was refused as stale if Alice had released hers meanwhile. All holds on a target were one switch. A release that names whose it lifts is now stale only if that person's hold is newer than its prefix.
+A veto's release keeps the old rule. The test is in `tests/gate/orders/test_what_a_restraint_binds.py`.

@@ -9,4 +9,4 @@ The setting's own commit made members ready just long enough. Had the first atte
 
 **Tests.** `tests/log/storage/test_full_disks.py` sets each on five full disks, sees retention make room, and takes an archive into use five seconds after the last commit. Retention on full disks has not run on real processes.
 
-**The cost.** Two gates must still run, since only a gate can tell a new setting from a repeat. An operator who sends such settings without end can spend the 16 MiB that a stop needs, as stops themselves can.
+**The cost.** Two gates must still run, since only a gate can tell a new setting from a repeat. An operator who sends such settings without end could spend the 16 MiB that a stop needs, until [bug 5026](bug-5026-an-order-gets-503.md) was fixed.

@@ -28,7 +28,7 @@ These came from going through every record, and each has a test.
 - `team!=web` matches a target that the inventory lacks, since that has no labels. Such a target is now in no scope.
 - A token that may send could make any host look faulty, so it cannot have a scope at all.
 
-A hold on a host at first covered other teams' instances on it too. It [no longer does](tests/features-tested-together.md).
+A hold on a host at first covered other teams' instances on it too. In 0.10.0 it [did not](tests/features-tested-together.md), and now it [does again](bug-5024-a-partial-hold-passes-for-a-whole-one.md).
 
 ## The role admin, with no migration
 

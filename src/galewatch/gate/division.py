@@ -6,7 +6,7 @@ from galewatch.gate.news import News, SilenceNews
 from galewatch.gate.transport import owner_of
 from galewatch.policy.partitions import decider_partition
 
-_BY_NEED = "statuses", "dismissals", "polls", "tallies", "departures"
+_BY_NEED = "statuses", "dismissals", "polls", "tallies", "departures", "healthy_departures"
 
 
 def decider_of(target: str, deciders: int) -> int:

@@ -121,6 +121,13 @@ class Requested(PartCommand, frozen=True):
     need: Need
 
 
+class Locate(PartCommand, frozen=True):
+    """From which hosts has this pod, which the inventory does not list, sent the samples of this need?"""
+
+    need: Need
+    pod: str
+
+
 class Retell(PartCommand, frozen=True):
     needs: list[Need]
 
@@ -219,6 +226,10 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
     """Its answer to `GiveUp`."""
     is_backed_up: bool = False
     """With a survey: failing rollbacks wait for more turns than their ration has."""
+    sightings: list[tuple[float, str]] = []
+    """For `Locate`: each host, after the date of its newest sample. The newest is last."""
+    retracted_from: list[tuple[Need, int]] = []
+    """For `Undermined`: each need that read the retracted series, with the first position taken back."""
 
     def __add__(self, other: "ShardReply") -> "ShardReply":
         """The result does not show how the needs were shared out."""
@@ -230,6 +241,8 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
             self.surveys + other.surveys,
             self.sections | other.sections,
             self.is_backed_up or other.is_backed_up,
+            sorted(self.sightings + other.sightings),
+            sorted(self.retracted_from + other.retracted_from),
         )
 
 
@@ -243,6 +256,7 @@ _Routine = (
     | ApplyPatch
     | PlacementChanged
     | Requested
+    | Locate
     | SurveyFleet
     | ShareFleetView
     | ExtraTurns

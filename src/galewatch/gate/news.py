@@ -87,6 +87,8 @@ class News(msgspec.Struct, array_like=True):
     """By the condition of each `wait_for` rule, and by site. Every step has it."""
     repeated: list[str] = []
     """The sorted `repeated_services` of the statuses. Every decider and the commons get them all."""
+    healthy_departures: dict[Need, list[Item]] = {}
+    """As `departures`, for those that did not fail. Only needs that have a symptom are named."""
 
 
 class SentNews(News):
@@ -118,6 +120,7 @@ def merged(news: Sequence[News]) -> News:
             for name in news[0].sites
         },
         sorted({service for part in news for service in part.repeated}),
+        healthy_departures=_in_order(one.healthy_departures for one in news),
     )
 
 

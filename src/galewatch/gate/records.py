@@ -332,6 +332,8 @@ class Request(Order, frozen=True):
     prefix: int
     params: Params = {}
     override_hold_down: bool = False
+    may_be_on: tuple[str, ...] = ()
+    """Never logged. The dealer fills it in for a pod that nothing places: all its service's hosts."""
 
 
 class Switch(Order, frozen=True, kw_only=True):

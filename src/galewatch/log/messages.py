@@ -93,6 +93,8 @@ class HeartbeatReply(_Message, frozen=True):
     """Releases before 0.9.0 do not send it."""
     is_after_0_9: bool = False
     """The sender's release reads `Kind.RECORDS` entries, and heeds a heartbeat's `source`."""
+    is_nearly_spent: bool = False
+    """As in `Reserve`. Releases before 0.11.0 do not send it."""
 
 
 class Append(_Message, frozen=True):

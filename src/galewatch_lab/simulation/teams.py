@@ -98,6 +98,8 @@ class _Judge:
         policy = self._gate.world.policy
         subject: tuple[Target, str] | None
         match order:
+            case records.Hold(held=False):
+                return  # `follow` checks that it lifts only its sender's own.
             case records.Hold(select=None):
                 subject = order.of, order.target
             case records.Request() if order.kind in policy.actions:
@@ -113,7 +115,7 @@ class _Judge:
         is_own = _owns(order.scope, subject and self._labels_of(*subject))
         if not is_own and row.error != FORBIDDEN:
             raise Broken(f"a scope was overstepped: {order} gave {row}")
-        if is_own and row.error == FORBIDDEN and row.order != "release":
+        if is_own and row.error == FORBIDDEN:
             raise Broken(f"an order within its scope was forbidden: {order}")
         if order.scope:
             self._marks[f"a scoped order was {row.error or row.result}"] += 1

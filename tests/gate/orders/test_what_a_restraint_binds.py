@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from tests.gate.incidents.racks import RackRig
 from tests.gate.rig import Rig, policy_with
@@ -117,3 +118,71 @@ def test_the_gate_checks_the_scope_of_an_order_whose_gateway_did_not_know_the_ta
     assert rig.record(records.Approve(act.id, False, **ada)).error == error
     rig.result(act, "failed")
     assert rig.record(records.Resolve(act.id, "failed", **ada)).error == error
+
+
+SHED = b"""format: 1
+signals: {latency: {of: instance}}
+conditions: {slow: {signal: latency, fires: {above: 0.5}, clears: {below: 0.5}}}
+actions:
+  shed: {target: service, when: [{condition: slow, is: firing, on_more_than: 0}]}
+  unshed: {target: service, undoes: shed, when: [{condition: slow, is: clear}]}
+"""
+
+
+@pytest.mark.parametrize(
+    ("steps", "vetoes"),
+    [
+        ("veto lie leave retract recover", ["person"]),
+        ("veto lie leave recover retract", ["person"]),
+        ("lie leave veto retract recover", ["person"]),
+        ("lie leave retract veto recover", ["person"]),
+        ("veto lie leave return retract recover", ["person"]),
+        ("veto lie leave recover", []),
+        ("veto leave_later lie retract recover", []),
+    ],
+)
+def test_a_pod_that_left_on_retracted_samples_leaves_its_veto_to_a_person(steps, vetoes):
+    """Bug 5022. In the last story a healthy pod had left before any sample that is retracted."""
+    rig, lies = Rig(SHED), []
+
+    def report(value, *hosts):
+        for host in hosts:
+            rig.send("latency", value, value, value, service="s4", host=host)
+        rig.wait(1)
+
+    liar, other, healthy = rig.gate.world.topology["s4"].hosts
+    report(0, healthy)
+    report(1, liar, other)
+    rig.do("shed", "s4")
+    for step in steps.split():
+        if step == "veto":
+            rig.request("unshed", "s4")
+            rig.finish()
+        elif step == "lie":
+            lies.append(rig.head + 1)
+            report(0, liar)
+        elif step == "retract":
+            retraction = Retraction([], lies[0], lies[0] + 2, rig.time)
+            assert not rig.record(records.Retract("latency", {"service": "s4"}, retraction)).error
+        elif step == "recover":
+            report(0, *rig.gate.world.topology["s4"].hosts)
+        else:
+            hosts = {
+                "leave": [other, healthy],
+                "leave_later": [liar, other],
+                "return": [liar, other, healthy],
+            }
+            rig.move("s4", *hosts[step])
+        rig.wait(1)
+    assert [hold.until for hold in rig.gate.memory.controls.all_holds] == vetoes
+
+
+@pytest.mark.parametrize(("meanwhile", "is_held", "error"), [("alice", False, None), ("bob", True, "stale")])
+def test_a_release_that_names_its_author_is_overtaken_only_by_that_author(meanwhile, is_held, error):
+    """Bug 5027."""
+    rig, on = Rig(), {"target": "h1"}
+    for author in "alice", "bob":
+        rig.record(hold(on, author=author))
+    release = hold(on, held=False, author="bob", placed_by="bob", prefix=rig.head)
+    rig.record(hold(on, held=is_held, author=meanwhile))
+    assert rig.record(release).error == error

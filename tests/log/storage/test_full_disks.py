@@ -100,6 +100,17 @@ def test_five_full_disks_take_the_settings_that_make_room(name, is_taken):
     assert isinstance(stage.answers[request], Appended if is_taken else Declined)
 
 
+def test_those_settings_cannot_spend_the_room_that_a_stop_needs():
+    """Bug 5026."""
+    stage = halted_by_full_disks()
+    for _ in range(100):
+        request = stage.submit(pack_record(Setting("retention_s", "3600", reason="x" * 1000)))
+        stage.run(0.2)
+    assert "kept for stops" in stage.answers[request].reason
+    stop = stage.write(b"stop", kind=Kind.STOP)
+    assert stage.answers[stage.barrier()].stop_index == stop.index
+
+
 def halted_by_full_disks():
     stage = Stage.running()
     for _ in range(400):

@@ -30,6 +30,7 @@ from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.dealer.shard_set import ReadAhead, ShardSet
 from galewatch.gate.dealer.sites import name_under_prefix
 from galewatch.gate.dealer.surveys import Surveys
+from galewatch.gate.dealer.vouching import vouched
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
 from galewatch.gate.state import sites
 from galewatch.gate.state.answers import refusal
@@ -266,20 +267,12 @@ class Dealer:
                 self._waiting.append(record)
 
     def _vouched(self, request: records.Request) -> records.Record:
-        """Refuses a request for an instance that is not on the host that it names. Only the dealer has every
-        instance. An undo may name one that has left."""
-        action, params = self.world.policy.actions.get(request.kind), request.params
-        if not action or action.undoes or action.aimed_at != "instance" or "host" not in params:
-            return request
-        host, name = str(params["host"]), str(params.get("instance", ""))
-        topology = self.world.topology
-        if request.target not in topology.targets["service"]:
-            return request  # The arbiter refuses it.
-        slot = topology.instance(request.target, host, name)
-        if slot is not None and (name or not topology.is_listed(slot)):
-            return request
-        cause = f"params: {request.target} has no instance {name!r} on {host!r}"
-        return records.Refused(request, "invalid", cause, key=request.key, author=request.author)
+        try:
+            return vouched(request, self.world, self._shards.ask)
+        except InvalidInput as error:
+            answer = refusal(error)
+            code = answer.error or "invalid"
+            return records.Refused(request, code, answer.message, key=request.key, author=request.author)
 
     def _with_free_prefix(self, order: records.Setting) -> records.Record:
         """Refuses a new site whose prefix begins a name of the site with no name."""

@@ -51,7 +51,7 @@ class OperatorRequests(Component):
             self._close(request, "merged", f"{need.kind} is already in force")
         elif block := (
             self._makes_no_sense(need, item, params, release)
-            or self._held_elsewhere(need, item)
+            or self._held_elsewhere(need, item, request.may_be_on)
             or self._rules.at_commit(
                 need, params, item, is_shadow, by_person=True, override_hold_down=request.override_hold_down
             )
@@ -139,14 +139,16 @@ class OperatorRequests(Component):
         hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
         return {"host": hosts.pop()} if len(hosts) == 1 else {}
 
-    def _held_elsewhere(self, need: Need, item: Item) -> Block | None:
-        """The inventory cannot place a pod that it does not list. If the pod's samples name another host
-        than the request does, a hold on either host counts."""
-        labels = labels_in(item)
-        host = HOST in labels and self._host_of(need, labels[INSTANCE]).get("host")
-        if not host or host == labels[HOST]:
+    def _held_elsewhere(self, need: Need, item: Item, hosts: tuple[str, ...]) -> Block | None:
+        """A pod that nothing places may be on any of these hosts, so a hold on any of them counts."""
+        if not hosts or self._rules.objection(need, True, item):
             return None
-        return self._rules.objection(need, True, item_of({**labels, HOST: str(host)}))
+        labels = labels_in(item)
+        for host in hosts:
+            if block := self._rules.objection(need, True, item_of({**labels, HOST: host})):
+                doubt = f"neither the inventory nor a sample shows that {labels[INSTANCE]} is not on {host}"
+                return Block(block.rule, f"{block.reason}, and {doubt}")
+        return None
 
     def _merges(
         self, need: Need, item: Item, params: Params, release: Release | None, request: Request

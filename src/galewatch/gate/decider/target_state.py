@@ -247,6 +247,8 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
     former_pools: tuple[FormerPool, ...] = ()
     retried: tuple[Retried, ...] = ()
+    thinned: dict[str, int] = {}
+    """For actions, named likewise: the position at which an instance last left in seeming health."""
 
     def is_retried(self, kind: str, item: Item) -> bool:
         return bool(self.retried) and any(retried[:2] == (kind, item) for retried in self.retried)

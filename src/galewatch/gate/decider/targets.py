@@ -64,23 +64,41 @@ class Targets(Standings):
     def begin(self, key: str, act: ActionRecord, past: tuple[PastAction, ...]) -> None:
         state = self[key]
         deserted = tuple(name for name in state.deserted if name != act.kind + act.item)
-        self.put(key, msgspec.structs.replace(state, unfinished=act, past=past, deserted=deserted))
+        thinned = {name: at for name, at in state.thinned.items() if name != act.kind + act.item}
+        state = msgspec.structs.replace(state, deserted=deserted, thinned=thinned)
+        self.put(key, msgspec.structs.replace(state, unfinished=act, past=past))
         self.live[act.id] = act
         self.acts.append(act)
 
     def desert(self, need: Need, instance: Item) -> None:
         """Notes on the need's actions that a failing instance has left, in case a person vetoes one later."""
         state = self[key := self._kinds.key_of(need)]
-        actions = [(kind, effect.item) for kind, effect in state.active_effects()]
-        if act := state.unfinished:
-            actions.append((act.kind, act.item))
         deserted = {
             kind + item
-            for kind, item in actions
+            for kind, item in _open_actions(state)
             if kind + item in state.deserted or (kind == need.kind and overlap(item, instance))
         }
         if not deserted.issubset(state.deserted):
             self.states[key] = msgspec.structs.replace(state, deserted=tuple(sorted(deserted)))
+
+    def thin(self, need: Need, instances: list[Item], position: int) -> None:
+        """The same for instances that seemed healthy, in case their samples are retracted."""
+        state = self[key := self._kinds.key_of(need)]
+        thinned = {}
+        for kind, item in _open_actions(state):
+            if kind == need.kind and any(overlap(item, instance) for instance in instances):
+                thinned[kind + item] = position
+            elif kind + item in state.thinned:
+                thinned[kind + item] = state.thinned[kind + item]
+        if thinned != state.thinned:
+            self.states[key] = msgspec.structs.replace(state, thinned=thinned)
+
+    def desert_if_thinned(self, need: Need, since: int) -> None:
+        """Counts each instance that has left since that position as having failed."""
+        state = self[self._kinds.key_of(need)]
+        for kind, item in _open_actions(state):
+            if kind == need.kind and since <= state.thinned.get(kind + item, -1):
+                self.desert(need, item)
 
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
@@ -132,3 +150,9 @@ class Targets(Standings):
         elif wake_at != state.wake_at:
             self.states[key] = msgspec.structs.replace(state, wake_at=wake_at)
             self.timers.changed(key, state.wake_at)
+
+
+def _open_actions(state: TargetState) -> list[tuple[str, Item]]:
+    """The kinds and items that are in force or under way, and so may yet be vetoed."""
+    actions = [(kind, effect.item) for kind, effect in state.active_effects()]
+    return actions + ([(act.kind, act.item)] if (act := state.unfinished) else [])

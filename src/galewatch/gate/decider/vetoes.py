@@ -9,6 +9,7 @@ If its kind has items, a veto covers one, until that one recovers.
 
 The evidence forgets whatever leaves the inventory. So once the target or a failing instance has left, healthy
 samples may be a recovery, or may come from series that never failed. Then only a person ends the veto.
+An instance that left in seeming health counts as failing once any samples from before then are retracted.
 
 The commons remembers the vetoes that a recovery has ended, since a retraction may bring one back.
 """
@@ -43,6 +44,7 @@ class Vetoes(Component):
             return
         of, labels = self._actions[need.kind].target, dict(labels_in(item)) or None
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
+        thinned_at = self._targets[self._summary.key_of(need)].thinned.get(need.kind + item, 0)
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
         elif self._has_had_a_departure(need, item) and not is_unapproved(veto):
@@ -53,9 +55,9 @@ class Vetoes(Component):
             taken = (
                 taken.committed.time for taken in state.past if (taken.kind, taken.item) == (need.kind, item)
             )
-            self._remember(veto, max(taken, default=0.0), 0)
+            self._remember(Placed(veto, 0, max(taken, default=0.0), thinned_at=thinned_at))
         else:
-            self._place(veto, self._clock.time)
+            self._place(veto, self._clock.time, thinned_at)
 
     def _has_had_a_departure(self, need: Need, item: Item) -> bool:
         """Tells whether the target or a failing instance has left since the vetoed action was decided."""
@@ -70,6 +72,22 @@ class Vetoes(Component):
             for instance in departures[need]:
                 self._targets.desert(need, instance)
                 self._leave_to_a_person(need, instance)
+
+    def hear_healthy_departures(self, departures: dict[Need, list[Item]]) -> None:
+        position = self._clock.position
+        for need in filter(self._summary.knows, departures):
+            self._targets.thin(need, departures[need], position)
+            for veto in self._of(need):
+                is_covered = any(overlap(veto.hold.item, instance) for instance in departures[need])
+                if is_covered and veto.hold.until == "recovery":
+                    self._controls.amend(veto, replace(veto, thinned_at=position))
+
+    def hear_retraction(self, need: Need, first: int) -> None:
+        """Samples that the need read are void from this position on, so an instance may have left unwell."""
+        self._targets.desert_if_thinned(need, first)
+        for veto in self._of(need):
+            if veto.thinned_at and first <= veto.thinned_at:
+                self._leave_to_a_person(need, veto.hold.item)
 
     def _leave_to_a_person(self, need: Need, item: Item) -> None:
         for veto in self._of(need):
@@ -127,17 +145,18 @@ class Vetoes(Component):
 
     def _end_by_recovery(self, veto: Placed) -> None:
         self._end(veto)
-        self._remember(veto.hold, veto.since, veto.position)
+        self._remember(veto)
 
-    def _remember(self, veto: Hold, since: float, after: int) -> None:
-        ended = EndedVeto(veto, since, (after, self._clock.position))
-        self._memory.veto_endings.append(VetoEnded(veto.name, ended))
+    def _remember(self, veto: Placed) -> None:
+        thinned_at = 0 if is_unapproved(veto.hold) else veto.thinned_at
+        ended = EndedVeto(veto.hold, veto.since, (veto.position, self._clock.position), thinned_at)
+        self._memory.veto_endings.append(VetoEnded(veto.hold.name, ended))
 
     def restore(self, ended: EndedVeto) -> None:
         """Its recovery has been retracted. An action that has started since is cancelled or aborted."""
         veto = ended.veto
         if not any(is_repeat(placed.hold, veto) for placed in self._controls.holds.get(veto.name, ())):
-            self._place(veto, ended.since)
+            self._place(veto, ended.since, ended.thinned_at)
 
     def lift(self, need: Need, item: Item = WHOLE, only_of: str | None = None) -> None:
         """Ends the vetoes on an action that a person has taken, or only those of one author."""
@@ -188,8 +207,8 @@ class Vetoes(Component):
     def _name(self, need: Need) -> str:
         return hold_name(self._actions[need.kind].target, need.target, need.kind)
 
-    def _place(self, veto: Hold, since: float) -> None:
-        self._controls.place(Placed(veto, self._clock.position, since))
+    def _place(self, veto: Hold, since: float, thinned_at: int = 0) -> None:
+        self._controls.place(Placed(veto, self._clock.position, since, thinned_at=thinned_at))
         self._stir(veto)
 
     def _end(self, veto: Placed) -> None:

@@ -105,6 +105,8 @@ class DeciderPart(LockstepPart):
         self._results.hear(news)
         if news.departures:
             decider.vetoes.hear_departures(news.departures)
+        if news.healthy_departures:
+            decider.vetoes.hear_healthy_departures(news.healthy_departures)
         if isinstance(command, commands.HearAfresh):
             decider.review_all()
             decider.hear(news)
@@ -199,6 +201,9 @@ class DeciderPart(LockstepPart):
             for need, ended in barrier.findings.undermined:
                 if self._owns(need.target):
                     vetoes.restore(ended)
+            for need, first in barrier.findings.retracted_from:
+                if self._owns(need.target):
+                    vetoes.hear_retraction(need, first)
             for need in barrier.findings.recovered:
                 vetoes.end_by_recovery(need)
 

@@ -10,6 +10,7 @@ from galewatch.gate.messages import NOTHING_FOUND, ShardCommand, ShardReply
 from galewatch.gate.news import News
 from galewatch.gate.shard import hindsight
 from galewatch.gate.shard.shard import LastLook, Shard
+from galewatch.gate.shard.sightings import sightings_of
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
@@ -58,6 +59,10 @@ class ShardEnd:
                 shard.share(view)
             case commands.Requested(need):
                 shard.requested(need)
+            case commands.Locate(need, pod) if shard.owns(need):
+                return ShardReply(sightings=sightings_of(pod, need, shard.observations))
+            case commands.Locate():
+                pass
             case commands.NewPolicy(cut):
                 shard.observations.finish_verdicts()
                 shard.follow_policy(part.follow_policy(cut, clock.time))

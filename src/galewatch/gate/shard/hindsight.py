@@ -27,6 +27,7 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> ShardReply:
     needs = {
         need for series in observations.own_series(retraction.series) for need in world.needs_reading(series)
     }
+    findings.retracted_from.extend((need, retraction.first) for need in filter(shard.owns, sorted(needs)))
     for need in filter(shard.owns, sorted(needs & asked.ended.keys())):
         found = Premises(need, observations, time)
         series = {
@@ -39,7 +40,9 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> ShardReply:
             # A recovery never rests on samples that were retracted before it.
             later = (other for at, other in taken_at.items() if at >= ended.positions[1])
             is_hit = retraction in taken and any(other.overlaps(ended.positions) for other in later)
-            if ended.veto.until == "person":
+            if ended.thinned_at and retraction.first <= ended.thinned_at:
+                findings.undermined.append((need, ended))
+            elif ended.veto.until == "person":
                 if is_hit or retraction.overlaps(ended.positions):
                     findings.undermined.append((need, ended))
             elif is_hit and not _has_another_recovery(found, ended, taken, shard):

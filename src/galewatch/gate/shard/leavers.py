@@ -1,4 +1,7 @@
-"""Finds the failing instances that a patch may take away. Once one has left, only a person ends a veto."""
+"""Finds the instances that a patch may take away. Once a failing one has left, only a person ends a veto.
+
+One that seems healthy counts too, if its samples are later retracted.
+"""
 
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -12,11 +15,12 @@ from galewatch.policy.topology import Topology
 from galewatch.policy.world import Need, World
 
 
-class FailingInstance(NamedTuple):
+class Leaver(NamedTuple):
     need: Need
     slot: int
     item: Item
     """It overlaps the items of this instance, and all items that name no instance."""
+    fails: bool
 
 
 def instance_symptoms(world: World) -> dict[str, list[str]]:
@@ -24,10 +28,10 @@ def instance_symptoms(world: World) -> dict[str, list[str]]:
     return {kind: found for kind in world.policy.actions if (found := _instance_conditions(kind, world))}
 
 
-def failing_instances(
+def possible_leavers(
     patch: Patch, conditions: dict[str, list[str]], is_wanted: Callable[[Need], bool], evidence: Observations
-) -> Iterator[FailingInstance]:
-    """Yields each instance that the patch names, once for each wanted need whose symptom it shows.
+) -> Iterator[Leaver]:
+    """Yields each instance that the patch names, once for each wanted need whose symptom it could show.
 
     `conditions` are the policy's `instance_symptoms`.
     """
@@ -36,8 +40,8 @@ def failing_instances(
     for slot in _instances_named(patch, world.topology):
         needs = {need for name in signals for need in world.needs_reading(world.series[name].item(slot))}
         for need in sorted(needs):
-            if need.kind in conditions and is_wanted(need) and _fails(slot, conditions[need.kind], evidence):
-                yield FailingInstance(need, slot, _item_of(slot, world))
+            if need.kind in conditions and is_wanted(need):
+                yield Leaver(need, slot, _item_of(slot, world), _fails(slot, conditions[need.kind], evidence))
 
 
 def _instance_conditions(kind: str, world: World) -> list[str]:

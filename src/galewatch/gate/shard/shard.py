@@ -32,7 +32,7 @@ from galewatch.gate.news import HostsHeard, News, SilenceNews, repeated_services
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import symptom_checks
 from galewatch.gate.shard.health import health_by_rule
-from galewatch.gate.shard.leavers import FailingInstance, failing_instances, instance_symptoms
+from galewatch.gate.shard.leavers import Leaver, instance_symptoms, possible_leavers
 from galewatch.gate.shard.line import Place, RollbackQueues
 from galewatch.gate.shard.needs import ShardNeeds
 from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll, seat_beside
@@ -80,7 +80,7 @@ class LastLook(msgspec.Struct):
 
     recovered: list[Need] = []
     """Those whose healthy run has come since they were last read."""
-    failing: list[FailingInstance] = []
+    leavers: list[Leaver] = []
     last_heard: dict[Need, float] = {}
 
 
@@ -112,6 +112,7 @@ class Shard:
         self.dismissals = self._dismissals = TrackedDict(state.dismissals, 0, set())
         self._lines = RollbackQueues(state.lines.values())
         self._departures: dict[Need, list[Item]] = {}
+        self._healthy_departures: dict[Need, list[Item]] = {}
         """As in `News`, until the end of the round."""
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
@@ -454,7 +455,7 @@ class Shard:
         if self._instance_symptoms and (is_halted or watches):
             # A halted shard keeps no watches that would show which needs fail.
             is_wanted = self.owns if is_halted else watches.__contains__
-            look.failing += failing_instances(patch, self._instance_symptoms, is_wanted, self.observations)
+            look.leavers += possible_leavers(patch, self._instance_symptoms, is_wanted, self.observations)
         if not watches:
             return look
         needs: set[Need] = set()
@@ -518,7 +519,7 @@ class Shard:
         world, position = self.observations.world, self._clock.position
         for need in look.recovered:
             self._needs.confirm_recovery(need, position)
-        if look.failing or look.last_heard:
+        if look.leavers or look.last_heard:
             self._note_leavers(touched, look)
         self._is_patching = True
         self.observations.follow(touched, position, self._clock.time)
@@ -553,9 +554,10 @@ class Shard:
 
     def _note_leavers(self, touched: Touched, look: LastLook) -> None:
         left = set(touched.left["instance"])
-        for instance in look.failing:
+        for instance in look.leavers:
             if instance.slot in left:
-                self._departures.setdefault(instance.need, []).append(instance.item)
+                told = self._departures if instance.fails else self._healthy_departures
+                told.setdefault(instance.need, []).append(instance.item)
         for need, heard in look.last_heard.items():
             if heard < NEVER:
                 self.watches[need].leavers_heard = max(heard, self.watches[need].leavers_heard)
@@ -640,6 +642,9 @@ class Shard:
             news.dismissals = {need: table.get(need) for need in sorted(table.before)}
             table.before.clear()
             table.appended.clear()
+        if self._healthy_departures:
+            news.healthy_departures = dict(sorted(self._healthy_departures.items()))
+            self._healthy_departures = {}
         if self._departures:
             news.departures, self._departures = dict(sorted(self._departures.items())), {}
         if self.asked:

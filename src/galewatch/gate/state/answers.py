@@ -123,6 +123,8 @@ def _as_sent(order: records.Order) -> object:
             return replace(order, prefix=None, saw="generation")
         case records.Retry() | records.IncidentOrder():
             return replace(order, prefix=0)
+        case records.Request():
+            return replace(order, may_be_on=())
         case records.Setting() if order.digest:
             return replace(order, value=None)
         case records.Intent():

@@ -73,6 +73,8 @@ class Placed(msgspec.Struct, frozen=True):
     """The log time of its placing, or of a vetoed target's leaving. No earlier sample ends a veto."""
     outlasted: tuple[str, ...] = ()
     """The authors of those of its name that ended while it stood. Their releases are not meant for it."""
+    thinned_at: int = 0
+    """For a veto: the position at which an instance last left in seeming health, since the vetoed action."""
 
 
 class EndedVeto(msgspec.Struct, frozen=True):
@@ -83,6 +85,8 @@ class EndedVeto(msgspec.Struct, frozen=True):
     """The log time from which a healthy run counted."""
     positions: tuple[int, int]
     """The recovery's samples lie between these."""
+    thinned_at: int = 0
+    """As in `Placed`."""
 
 
 class Controls(msgspec.Struct):
@@ -306,7 +310,7 @@ class Controls(msgspec.Struct):
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
         for old in (placed for placed in before if is_repeat(placed.hold, new.hold)):
-            new = replace(new, outlasted=old.outlasted)
+            new = replace(new, outlasted=old.outlasted, thinned_at=max(old.thinned_at, new.thinned_at))
         self.holds[name] = (*(placed for placed in before if not is_repeat(placed.hold, new.hold)), new)
         self.set_at[name] = new.position
 
@@ -419,7 +423,13 @@ class Controls(msgspec.Struct):
         if isinstance(order, Stop):
             meant = self._meant_by(order, self.shown_stops())
             return [stop.prefix or 0 for stop in meant] or [self.generation_at]
-        return [self.prefix_of(mode_name(order.kind) if isinstance(order, SetMode) else order.name)]
+        shown = self.prefix_of(mode_name(order.kind) if isinstance(order, SetMode) else order.name)
+        if isinstance(order, Hold) and order.placed_by is not None:
+            # It names whose it lifts, so what other people have done there since is no matter.
+            lifted = self.released_by(order)
+            if lifted and not any(placed.hold.is_veto for placed in lifted):
+                return [max(self.generation_at, *(placed.position for placed in lifted)), shown]
+        return [shown]
 
     def _lifts_any(self, order: Stop | Hold | SetMode) -> bool:
         if isinstance(order, SetMode):

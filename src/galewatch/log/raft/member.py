@@ -410,8 +410,8 @@ class Member:
         whole = fit and self.ready and self.census.whole
         heading = state.name, state.term, answered, state.clock.time()
         about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
-        is_after_0_9 = True
-        state.send(to, messages.HeartbeatReply(*heading, *about_itself, state.now, is_after_0_9))
+        is_after_0_9, is_spent = True, self.store.reserve.is_nearly_spent
+        state.send(to, messages.HeartbeatReply(*heading, *about_itself, state.now, is_after_0_9, is_spent))
 
     def _settle_role(self) -> None:
         state = self.state

@@ -28,6 +28,7 @@ class ReplicationStream:
         self.whole = False
         self.short_of_room = False
         self.reaches_room = False
+        self.is_nearly_spent = False
         self._state = state
         self.to = to
         self.sent = self._window_start = state.store.tail.last.index

@@ -36,6 +36,11 @@ class Reserve:
         """What can be written before the disk counts as full."""
         return max(0, self.free_bytes - self._margin_bytes)
 
+    @property
+    def is_nearly_spent(self) -> bool:
+        """Whether the room that is left must be kept for stops."""
+        return self._bytes + self.free_bytes < min(self._base_bytes, self._bytes_max) // 4
+
     def top_up(self, snapshot_bytes: int) -> None:
         """The leader's snapshot may be twice as large, with its updates. The file grows in coarse steps."""
         step = self._base_bytes // 4 or 1

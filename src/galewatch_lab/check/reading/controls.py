@@ -396,9 +396,12 @@ class Orders:
         restrains = isinstance(order, Hold) or bool(
             before and _restricts(before.order) and not _keeps_mode(before.order, order)
         )
-        shown = max(self.generation_at, before.position if before else 0)
+        shown = [max(self.generation_at, before.position if before else 0)]
+        if isinstance(logged, Hold) and logged.placed_by and (named := self._lifted_by(logged)):
+            placed_at = (self._placed[switch_of(logged), holder][0] for holder in named)
+            shown.append(max(self.generation_at, *placed_at))
         is_a_lift = loosens or (isinstance(logged, Hold) and self._cuts_short(position, logged))
-        if is_a_lift and self._is_stale(position, logged, [shown], restrains):
+        if is_a_lift and self._is_stale(position, logged, shown, restrains):
             return
         if loosens and before:
             self.lifts.append((before.order, order))

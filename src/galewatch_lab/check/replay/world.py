@@ -240,8 +240,19 @@ class World:
         if remedy in standing.restored_in_doubt and not surely:
             return True
         since = standing.departures_from[remedy]
+        if not surely and self._may_have_left_unwell(remedy, subject):
+            return True
         return standing.left_at >= since or self.evidence.lost_a_failing_instance(
             self.policy.kind_of(remedy), subject, since, surely
+        )
+
+    def _may_have_left_unwell(self, remedy: Remedy, subject: Subject) -> bool:
+        """Whether an instance has left since the vetoed action, after samples that are now retracted."""
+        standing, last_left = self.ledger.of[subject], self.evidence.absences.last_left
+        signals = {each.signal for each in self.policy.conditions_of(*self.policy.kind_of(remedy).when)}
+        left_at = max((last_left.get((subject, signal), -1) for signal in signals), default=-1)
+        return left_at >= standing.departures_from[remedy] and any(
+            order.signal in signals and order.retraction.first <= left_at for order in standing.retractions
         )
 
     def sign(self, remedy: Remedy, subject: Subject, author: str) -> None:
@@ -303,6 +314,9 @@ class World:
                         standing.restored_in_doubt.add(remedy)
                     standing.vetoed.add(remedy)
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
+                elif remedy not in standing.vetoed and self._may_have_left_unwell(remedy, subject):
+                    standing.vetoed.add(remedy)
+                    standing.maybe_lifted.add(remedy)
         return subjects
 
     def _is_well_since_taken(self, remedy: Remedy, subject: Subject) -> bool:
