@@ -3,7 +3,7 @@ BIN := .venv/bin
 BUILT_FROM := pyproject.toml setup.py constraints.txt $(wildcard src/*/native/*.[ch] src/*/*/native/*.[ch])
 # An editable install has no bytecode. Where Python may not write any, each process would compile its own.
 COMPILE := $(BIN)/python -m compileall -q src
-QUICK_TESTS := $(BIN)/pytest -q --quick --dist worksteal -n logical
+QUICK_TESTS := $(BIN)/pytest -q --durations=25 --quick --dist worksteal -n logical
 
 .PHONY: demo test quick lint lock
 
@@ -13,7 +13,7 @@ demo: .venv/installed
 # A test of real processes runs 25 of them, so it gets several cores.
 test: .venv/installed-dev
 	$(QUICK_TESTS)
-	$(BIN)/pytest -q --rest --dist loadfile --no-loadscope-reorder \
+	$(BIN)/pytest -q --durations=25 --rest --dist loadfile --no-loadscope-reorder \
 		-n $$($(BIN)/python -c 'import os; print(max(1, os.cpu_count() // 4))')
 
 quick: lint

@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -195,6 +196,15 @@ def test_no_test_passes_because_one_side_of_a_join_is_missing(folder, with_prome
     series = [*LOAD, *([{"series": cores, "values": "1x9"}] if cores else [])]
     with pytest.raises(InvalidInput, match=cause) if cause else contextlib.nullcontext():
         assert misses(folder, series=series, expect=[{"at": "9m", "actions": ["shed h1"]}]) == []
+
+
+def test_prometheus_gets_another_port_if_its_own_is_taken(folder, with_prometheus, monkeypatch):
+    create = socket.create_server
+    with create(("127.0.0.1", 0)) as taken:
+        probes = [contextlib.nullcontext(taken)]
+        monkeypatch.setattr(socket, "create_server", lambda where: probes.pop() if probes else create(where))
+        assert misses(folder, series=LOAD, expect=[{"at": "9m", "actions": ["shed h1"]}]) == []
+    assert not probes
 
 
 def test_a_no_break_space_in_a_test_is_named(folder):

@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from galewatch.actuators import wall_time
 from galewatch_lab.simulation.run import Scope, simulate
 from tests.simulation.plant import SOURCE
 
@@ -57,6 +58,7 @@ def test_the_system_keeps_its_promises(seed):
     outcome = simulate(Scope.SYSTEM, seed)
     assert outcome.failure is None
     assert outcome.marks["decision: act"] and outcome.marks["gate: states were compared"]
+    assert wall_time.clock.get(None) is None, "a simulated executor's clock would mislead later tests"
 
 
 def test_machines_change_while_they_crash():

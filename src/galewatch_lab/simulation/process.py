@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
+from contextvars import Context, copy_context
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from galewatch_lab.simulation import later_release
@@ -25,11 +26,18 @@ _LATE_S = 1e-9
 
 
 class _Callback:
-    __slots__ = ("arguments", "function")
+    __slots__ = ("arguments", "context", "function")
 
-    def __init__(self, function: Callable[..., object], arguments: tuple[object, ...]) -> None:
+    def __init__(
+        self, function: Callable[..., object], arguments: tuple[object, ...], context: Context | None = None
+    ) -> None:
         self.function: Callable[..., object] | None = function
-        self.arguments = arguments
+        self.arguments, self.context = arguments, copy_context() if context is None else context
+
+    def run(self) -> None:
+        """What a task sets in its context must reach neither other processes nor the simulator's caller."""
+        if self.function is not None:
+            self.context.run(self.function, *self.arguments)
 
     def cancel(self) -> None:
         self.function, self.arguments = None, ()
@@ -115,10 +123,8 @@ class Process:
         with _running_instead(self.loop):
             while any([task.cancel() for task in self._tasks]) and self._ready:  # noqa: C419
                 while self._ready:
-                    callback = self._ready.popleft()
-                    if callback.function is not None:
-                        with contextlib.suppress(Exception):
-                            callback.function(*callback.arguments)
+                    with contextlib.suppress(Exception):
+                        self._ready.popleft().run()
 
     def _main_ended(self, main: "asyncio.Task[object]") -> None:
         if self.alive and (error := main.exception()):
@@ -141,9 +147,7 @@ class Process:
         for _ in range(_CALLBACKS_AT_ONCE_MAX):
             if not ready or not self.alive or timeline.now < self._paused_until:
                 break
-            callback = ready.popleft()
-            if callback.function is not None:
-                callback.function(*callback.arguments)
+            ready.popleft().run()
         else:
             raise Broken(f"{self} spins without ever waiting")
         self._turning = False
@@ -157,24 +161,24 @@ class Process:
     def time(self) -> float:
         return self.timeline.now - self._booted_at
 
-    def call_soon(self, function: Callable[..., object], *arguments: object, context: object = None) -> Any:
-        callback = _Callback(function, arguments)
+    def call_soon(self, function: Callable[..., object], *arguments: object, context: Any = None) -> Any:
+        callback = _Callback(function, arguments, context)
         if not self._turning and not self._ready:
             self.timeline.after(0, self._turn)
         self._ready.append(callback)
         return callback
 
     def call_later(
-        self, delay_s: float, function: Callable[..., object], *arguments: object, context: object = None
+        self, delay_s: float, function: Callable[..., object], *arguments: object, context: Any = None
     ) -> Any:
-        callback = _Callback(function, arguments)
+        callback = _Callback(function, arguments, context)
         self.timeline.after(max(delay_s, 0) + _LATE_S, self._wake, callback)
         return callback
 
     def call_at(
         self, when: float, function: Callable[..., object], *arguments: object, context: object = None
     ) -> Any:
-        return self.call_later(when - self.time(), function, *arguments)
+        return self.call_later(when - self.time(), function, *arguments, context=context)
 
     def create_future(self) -> "asyncio.Future[Any]":
         return asyncio.Future(loop=self.loop)

@@ -35,11 +35,12 @@ def test_a_gate_alone_releases_nothing(cluster):
 
 
 def test_a_gate_that_decides_something_else_shows_nobody_and_starts_over(cluster):
-    decision = decide(cluster, "h21", "plant:misread:n1:", on="n1")
+    await_seal(cluster)  # The archive keeps the first, so that a later test replays all these records.
+    decision = decide(cluster, "h21", "plant:misread:n2:", on="n2")
     assert decision["subject"] == "h21"
     assert cluster.ended(decision) == "done"
     await_seal(cluster)
-    assert "disagrees with its peers" in (cluster.plants / "n1.log").read_text()
+    assert "disagrees with its peers" in (cluster.plants / "n2.log").read_text()
     assert cluster.decisions(on="n1") == cluster.decisions(on="n2")
     assert "h22" not in called(cluster)
 
@@ -103,6 +104,7 @@ def test_gates_that_fail_at_every_step_halt_until_a_person_puts_the_policy_back(
 
 
 def test_gates_that_replay_from_an_older_seal_pass_over_the_same_records(cluster):
+    """n2 and n5 go wrong on the earlier tests' records again. The other three are enough for a seal."""
     before = cluster.decisions()
     with stopped(cluster, *ALL):
         for name in ALL:

@@ -22,6 +22,7 @@ from galewatch.errors import InvalidInput
 from galewatch.ingest.remote_write import WriteRequest
 
 READY_WITHIN_S = 120.0
+PORTS_TRIED_MAX = 10
 WRITE_SPAN_S, WRITE_SAMPLES_MAX = 1800.0, 50_000
 """Prometheus refuses a sample that is an hour older than its newest, so all series go forward together."""
 (STALE_MARKER,) = struct.unpack(">d", bytes.fromhex("7ff0000000000002"))
@@ -46,6 +47,20 @@ async def _prometheus(signal: str) -> AsyncIterator[URL]:
         raise InvalidInput(
             f"the query of {signal} needs `prometheus` on the PATH. Install it, or give the values directly"
         )
+    async with contextlib.AsyncExitStack() as stack:
+        for tries_left in reversed(range(PORTS_TRIED_MAX)):
+            try:
+                base = await stack.enter_async_context(_on_a_free_port(program))
+                break
+            except InvalidInput as error:
+                if not tries_left or "address already in use" not in str(error):
+                    raise
+        yield base
+
+
+@contextlib.asynccontextmanager
+async def _on_a_free_port(program: str) -> AsyncIterator[URL]:
+    """Another program may take the port before Prometheus has bound it."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         base = URL.build(scheme="http", host="127.0.0.1", port=probe.getsockname()[1])
     with tempfile.TemporaryDirectory(prefix="galewatch-test-") as name:
