@@ -72,16 +72,16 @@ def check_what_every_release_answers(cluster, told):
 
 
 def as_inherited(hold):
-    """No earlier release noted what had left under a veto, so only a person ends one after the upgrade."""
+    """No release before 0.10.0 noted what had left under a veto, so only a person ends one of theirs."""
     is_kept_for_a_person = hold.get("until") == "recovery" and hold.get("reason") != UNAPPROVED
     return hold | {"until": "person"} if is_kept_for_a_person else hold
 
 
-def check_what_stands(cluster, told, is_recovered=False):
+def check_what_stands(cluster, told, release=None, is_recovered=False):
     """A recovery raises each hold's prefix, so that no order from before it lifts one."""
     seen, was = cluster.json("GET", "/v1/overview"), told["overview"]
     holds = [hold for hold in seen["controls"]["holds"] if hold["target"] != "s44"]
-    held = list(map(as_inherited, told["controls"]["holds"]))
+    held = [hold if release == "0.10.0" else as_inherited(hold) for hold in told["controls"]["holds"]]
     if is_recovered:
         held = [{name: value for name, value in hold.items() if name != "prefix"} for hold in held]
     holds, held = (sorted(some, key=lambda hold: hold["target"] or "") for some in (holds, held))
@@ -92,13 +92,14 @@ def check_what_stands(cluster, told, is_recovered=False):
     assert "drain_host of h60 ran" in pages and "throttle_tenant of t3 is blocked" in pages, pages
 
 
-def check_tokens(cluster, told):
-    """What a release called `operate` is now `admin`, and may still manage tokens."""
+def check_tokens(cluster, told, release=None):
+    """What a release before 0.10.0 called `operate` is now `admin`, and may still manage tokens."""
+    operate, admin = ("operate", None) if release == "0.10.0" else ("admin", told["secrets"]["ana"])
     renamed = [
-        token | {"roles": ["admin" if role == "operate" else role for role in token["roles"]]}
+        token | {"roles": [operate if role == "operate" else role for role in token["roles"]]}
         for token in told["tokens"]
     ]
-    listed = cluster.json("GET", "/v1/tokens", token=told["secrets"]["ana"])
+    listed = cluster.json("GET", "/v1/tokens", token=admin)
     assert includes(listed, renamed), listed
     answers = {name: cluster.ask("GET", "/v1/head", token=one)[0] for name, one in told["secrets"].items()}
     assert answers == {"ana": 200, "bob": 401, "sender": 403}

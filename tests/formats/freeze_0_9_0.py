@@ -12,6 +12,7 @@ import json
 import sys
 from typing import ClassVar
 
+from tests.executor.receiver import page_key
 from tests.formats import freeze_0_5_0, freeze_0_8_0
 from tests.formats.freeze_0_5_0 import act
 from tests.formats.freeze_0_8_0 import PREAMBLES, freeze_runner, mount
@@ -62,7 +63,7 @@ def story(cluster, told):
     def are_all_sent():
         pages = cluster.json("GET", "/v1/overview")["pages"]
         standing = {page["key"] for page in pages if not page["resolved"]}
-        return standing <= {message["dedup_key"] for message in Target.paged}
+        return standing <= {page_key(message["dedup_key"]) for message in Target.paged}
 
     eventually(are_all_sent, "the standing pages to reach PagerDuty")
 

@@ -18,7 +18,7 @@ from tests.programs import eventually
 from tests.runner.rig import runner_in
 from tests.system.repairs import is_stopped, succeeds
 
-pytestmark = pytest.mark.parametrize("release", ["0.8.0", "0.9.0"])
+RELEASES = "0.8.0", "0.9.0"
 
 RESTART = "restart_unit web.service"
 LEFT_ALONE = {"h42": [RESTART, "reboot", "reimage"], "h53": [RESTART], "h55": [], "h61": [], "h62": []}
@@ -92,12 +92,18 @@ def check_that_it_goes_on(cluster, told, target):
     check_that_ladders_go_on(cluster, told)
     check_that_only_a_person_ends_a_veto(cluster)
     check_rates_and_queries(cluster, target)
+    check_what_was_left_alone(cluster, told, target)
+
+
+def check_what_was_left_alone(cluster, told, target):
+    """Nor was any call made again, or with a lower fence."""
     assert {host: taken(cluster, host) for host in LEFT_ALONE} == LEFT_ALONE and is_paged(cluster, "h42")
     for call in (body for path, body in target.calls if path == "/execute"):
         earlier = [one for one in told["executed"] if one["target"] == call["target"]]
         assert all(one["id"] != call["id"] and one["fence"] < call["fence"] for one in earlier)
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("name", ["stopped", "killed", "workers"])
 def test_it_opens_whole_and_goes_on(release, name, tmp_path, monkeypatch):
     with at_its_ports(f"{release}-{name}", tmp_path) as folder:
@@ -124,6 +130,7 @@ def test_it_opens_whole_and_goes_on(release, name, tmp_path, monkeypatch):
             check_that_a_resent_release_lifts_nothing(cluster, told)
 
 
+@pytest.mark.parametrize("release", RELEASES)
 def test_its_backup_is_recovered(release, tmp_path):
     with at_its_ports(f"{release}-backup", tmp_path) as folder:
         told = expected(folder)
@@ -136,6 +143,7 @@ def test_its_backup_is_recovered(release, tmp_path):
             check_that_it_goes_on(cluster, told, target)
 
 
+@pytest.mark.parametrize("release", [*RELEASES, "0.10.0"])
 def test_its_runner_remembers_every_attempt_and_fence(release, tmp_path):
     with runner_in(unpack(f"{release}-runner", tmp_path)) as runner:
         runner.start()

@@ -22,8 +22,15 @@ from tests.formats.full_disk import start_with_no_room_for_seals
 from tests.programs import eventually, released
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all
 
-COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b", "0.7.0": "e8d01a3", "0.8.0": "39ed4a0", "0.9.0": "7a7ddac6"}
-PREVIOUS = "0.9.0"
+COMMITS = {
+    "0.5.0": COMMIT,
+    "0.6.0": "dab8d6b",
+    "0.7.0": "e8d01a3",
+    "0.8.0": "39ed4a0",
+    "0.9.0": "7a7ddac6",
+    "0.10.0": "7efb93b6",
+}
+PREVIOUS = "0.10.0"
 
 
 @pytest.fixture
@@ -105,13 +112,13 @@ def test_the_release_before_is_upgraded_one_machine_at_a_time_under_load(release
         stored = Counter(event["value"] for event in events if event.get("signal") == "load")
         assert {stored[number] for number in acknowledged} == {1}
         checks.check_the_past(cluster, told)
-        checks.check_tokens(cluster, told)
+        checks.check_tokens(cluster, told, release)
         assert not is_stopped(cluster) and all(one in cluster.decisions() for one in drains)
     check_that_it_decides_nothing(release, cluster, drains)
     check_that_no_action_ran_twice(folder, target)
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.8.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.8.0", "0.9.0"])
 def test_an_older_release_is_upgraded_only_once_it_has_stopped_and_is_then_shut_out(release, folder, target):
     with on(release, folder) as cluster:
         terminate(cluster, "n1")
@@ -142,7 +149,7 @@ def test_an_older_release_is_upgraded_only_once_it_has_stopped_and_is_then_shut_
 
 
 def check_that_it_decides_nothing(release, cluster, drains):
-    """It would take joined entries for damage, so it must not touch the log either."""
+    """One before 0.10.0 would take joined entries for damage, so it must not touch the log either."""
 
     def logs():
         return {path: path.read_bytes() for path in cluster.folder.glob("data/*/log/*.open*")}
@@ -156,7 +163,7 @@ def check_that_it_decides_nothing(release, cluster, drains):
         assert cluster.http("GET", "/v1/decisions")[0] in (0, 503)
     finally:
         kill_all(cluster)
-    assert logs() == before
+    assert release == PREVIOUS or logs() == before
     with started(cluster.folder) as again:
         assert all(one in again.decisions() for one in drains)
 

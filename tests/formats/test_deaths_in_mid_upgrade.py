@@ -1,4 +1,4 @@
-"""At each stage of an upgrade from a real 0.9.0, one machine dies, and the other four go on deciding."""
+"""At each stage of an upgrade from a real 0.10.0, one machine dies, and the other four go on deciding."""
 
 import asyncio
 from contextlib import ExitStack, contextmanager

@@ -1,4 +1,4 @@
-"""Orders, reads, backups and a full disk, while a real 0.9.0 and this release share one log."""
+"""Orders, reads, backups and a full disk, while a real 0.10.0 and this release share one log."""
 
 import asyncio
 import shutil
@@ -12,6 +12,7 @@ from tests.cluster import running_cluster, samples
 from tests.formats.full_disk import make_room, start_with_no_room_for_seals
 from tests.formats.test_beside_a_release import COMMITS, PREVIOUS, said
 from tests.programs import eventually, released
+from tests.system.repairs import galewatch, succeeds
 
 COMMIT = COMMITS[PREVIOUS]
 
@@ -51,22 +52,27 @@ def test_an_old_members_backup_is_refused_or_recovers_up_to_the_hand_over(cluste
     assert [one["target"] for one in cluster.json("GET", "/v1/controls")["holds"]] == ["h4"]
 
 
-def test_a_token_that_the_old_release_would_misread_waits_for_the_last_member(cluster):
+def test_either_release_gives_a_token_only_the_rights_that_were_asked_for(cluster):
+    wanted = [("operate", None), ("operate", ["team=pay"]), ("admin", None)]
+
+    def create_each(prefix):
+        for number, (role, select) in enumerate(wanted):
+            words = ["--role", role, *(["--select", *select] if select else [])]
+            succeeds("token", "create", f"{prefix}{number}", *words, "-c", cluster.client)
+
+    create_each("before")
     upgrade_three(cluster)
-    scoped = {"name": "ada", "roles": ["operate"], "select": ["team=pay"]}
-    status, answer = cluster.http("POST", "/v1/tokens", scoped)[:2]
-    assert status == 503 and "all five log members" in str(answer)
-    cluster.json("POST", "/v1/tokens", {"name": "root", "roles": ["admin"]})
-    for name in "n4", "n5":
-        asyncio.run(cluster.stop(name))
-        cluster.start(name)
-    cluster.wait_ready()
-    cluster.json("POST", "/v1/tokens", scoped)
-    listed = cluster.json("GET", "/v1/tokens", on="n5")
-    assert [(token["roles"], token.get("select")) for token in listed[1:]] == [
-        (["admin"], None),
-        (["operate"], ["team=pay"]),
-    ]
+    create_each("during")
+    listed = cluster.json("GET", "/v1/tokens")[1:]
+    assert [(*token["roles"], token.get("select")) for token in listed] == 2 * wanted
+
+
+def test_a_cluster_of_0_9_0_is_not_asked_for_an_operator_whom_the_upgrade_would_make_an_admin(tmp_path):
+    with ExitStack() as stack:
+        with released(COMMITS["0.9.0"]):
+            cluster = stack.enter_context(running_cluster(tmp_path))
+        assert galewatch("token", "create", "ada", "--role", "operate", "-c", cluster.client).returncode
+        assert "ada" not in [token["name"] for token in cluster.json("GET", "/v1/tokens")]
 
 
 def test_this_releases_command_lifts_a_hold_while_the_old_one_serves(cluster):

@@ -5,7 +5,6 @@ import msgspec
 from galewatch.gate import records
 from galewatch.log.ledger.tokens import Grant, Revoke, Right, Tokens
 from tests.gate.incidents.racks import RACKS, RackRig
-from tests.gate.orders.test_scopes import TeamRig
 from tests.known_bugs.staging import given, with_control
 from tests.known_bugs.test_disagreements import bug
 
@@ -41,11 +40,3 @@ def test_3710_a_hold_is_listed_under_the_host_that_it_covers(incident):
     rig.record(records.Hold("host", "" if incident else "a0", True, incident=incident, author="ada"))
     given(rig.block_on("drain", "a0").rule == "hold")
     assert "a0" in [row["target"] for row in rig.listed]
-
-
-@with_control("is_foretold", True, False, "3711: gates go by the gateway's word, and 0.9.0 gives none")
-def test_3711_a_refused_revocation_is_listed_as_refused(is_foretold):
-    rig, order = TeamRig(), Revoke("nobody", author="root", is_refused=is_foretold)
-    given(Tokens().objection_to(order))
-    rig.record(order)
-    assert [row["result"] for row in rig.listed] == ["refused"]
