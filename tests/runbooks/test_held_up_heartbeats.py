@@ -48,15 +48,11 @@ class Fleet(Site):
                 settings=SimpleNamespace(policy=self.policy_in_force),
                 names=SimpleNamespace(index=self.series),
                 log=SimpleNamespace(clock=SimpleNamespace(time=lambda: self.time)),
-                local_machine=SimpleNamespace(machine=SimpleNamespace(name=name)),
+                local_machine=SimpleNamespace(machine=SimpleNamespace(name=name), number=0),
                 gates=SimpleNamespace(append=append),
                 warn=warn,
             )
         )
-
-    def _record(self, record):
-        if not (isinstance(record, records.Report) and record.worker in self.cut_off):
-            super()._record(record)
 
     def store(self, machine, sender, hosts, signal="beat", lag_s=0):
         services = ["cart", "blog"] if self.of == "instance" else [None]
@@ -140,6 +136,24 @@ def test_hosts_whose_only_gateway_is_cut_off_are_spared_until_their_sender_gets_
     fleet.run(5, ["h2"], at="n2")
     fleet.run(40, ["h1", "h2"], at="n2")
     assert list(fleet.acted()) == ["cycle h2", "cycle h1"]
+
+
+def test_a_gateway_that_has_restarted_holds_nothing_up_though_no_heartbeat_reaches_it(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    del fleet.gateways["n1"]
+    fleet.run(60, quiet="a")
+    assert not fleet.acted()
+    fleet.gateways["n1"] = fleet._gateway("n1")
+    fleet.run(35, quiet="a")
+    assert sorted(fleet.acted()) == ["cycle h0", "cycle h1"]
+
+
+def test_the_last_hosts_of_a_gateway_are_acted_on_when_they_die(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.run(20)
+    fleet.run(35, ["h0", "h1"])
+    assert sorted(fleet.acted()) == ["cycle h0", "cycle h1"]
 
 
 def test_targets_that_have_left_are_forgotten(monkeypatch):

@@ -1,9 +1,12 @@
 """Inputs of any size, for a gate and one replica. Each sets a scene, yields, and gives its input."""
 
+import copy
+
 from msgspec.structs import replace
 
 from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Removed, Service, Tenant, Update
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -22,13 +25,13 @@ class Wide(Rehearsal):
 
     def __init__(self, width, is_listed=True, hosts=None):
         self.hosts = [Host(f"h{number}", f"r{number % 5}") for number in range(hosts or width)]
-        self.width = width
+        self.width, self._is_patched = width, False
         self.pods = self.new_pods("v1") if is_listed else [Instance("", host.id) for host in self.hosts]
         names = tuple(host.id for host in self.hosts)
         self.web = Service("web", "g", "t", names, "v1", instances=tuple(self.pods) if is_listed else None)
         inventory = Inventory(self.hosts, [Tenant("t")], [self.web])
         super().__init__(parse_policy(default_policy_text()), inventory, 1_800_000_000.0)
-        self._replicas = {"n1": self._replicas["n1"]}
+        self._replicas, self.series = {"n1": self._replicas["n1"]}, self._index_now()
         for _ in range(3):
             self.scrape(self.pods)
 
@@ -41,6 +44,13 @@ class Wide(Rehearsal):
     def take(self, events):
         self.send(events)
         self.run_until(self.time + 1)
+        if self._is_patched:
+            self._is_patched, self.series = False, self._index_now()
+
+    def _index_now(self):
+        """As a gateway's, which has heard of the patches so far."""
+        world = self._gate.world
+        return SeriesIndex(copy.deepcopy(world.catalog), world.policy.signals)
 
     def samples(self, pods, value=GOOD, age_s=0.0):
         ts = self.time - age_s
@@ -52,6 +62,7 @@ class Wide(Rehearsal):
         self.take(self.samples(pods, value, age_s))
 
     def patch(self, **parts):
+        self._is_patched = True
         self._record(records.Change(records.pack_patch(Patch(**parts))))
 
     def update(self, add=(), remove=(), **fields):

@@ -259,11 +259,13 @@ class Warn(Tagged, frozen=True):
 class Heartbeats(Tagged, frozen=True):
     """From a gateway, under a policy with a `silent_for_s`. See `gateway/intake/holdups.py`."""
 
-    machine: str
+    gateway: str
     came: dict[str, dict[Target, list[str]]]
     """By channel: targets whose heartbeats have come by it."""
     held_back: list[str]
     """The channels whose requests it has just refused or delayed."""
+    next_within_s: float | None = None
+    """While it takes heartbeats: if no other such record comes so soon, it is down, cut off or too slow."""
 
 
 # From operators

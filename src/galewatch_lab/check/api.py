@@ -404,10 +404,11 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 class Heartbeats(msgspec.Struct, frozen=True, tag="heartbeats"):
-    machine: str
+    gateway: str
     came: dict[str, dict[Literal["host", "service", "tenant"], list[str]]]
     """By channel: targets whose heartbeats have come by it."""
     held_back: list[str]
+    next_within_s: float | None = None
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve

@@ -12,7 +12,6 @@ So no state can keep it from taking the policy that mends it. Lifting the stop w
 
 import contextlib
 from collections.abc import Sequence
-from functools import partial
 from typing import cast
 
 import msgspec
@@ -59,8 +58,7 @@ class Dealer:
     ) -> None:
         self.state, self.clock, self.roster = state, state.clock, state.roster
         self._shards, self._arbiter = shards, arbiter
-        held_up = partial(state.holdups.survey, roster=state.roster, clock=state.clock)
-        self._editor = Editor(world, state.clock, shards, held_up)
+        self._editor = Editor(world, state.clock, shards, state.holdups.survey)
         self._lasting = state_diff.ChangeTracker({"memory": state}, _UNMARKED, {})
         self._patches = Patches(state, self._editor, shards, arbiter, self._lasting)
         self._surveys = Surveys(state, self._editor, shards)

@@ -43,7 +43,7 @@ class Editor:
         world: World,
         clock: Clock,
         shards: ShardSet,
-        held_up: Callable[[World], fleet.HeldUp] = lambda _: {},
+        held_up: Callable[[World, float], fleet.HeldUp] = lambda *_: {},
     ) -> None:
         self.world, self._clock, self._shards, self._held_up = world, clock, shards, held_up
         self.dealt = Dealt()
@@ -108,7 +108,7 @@ class Editor:
 
     def share(self, view: fleet.FleetView) -> None:
         """Has the shards, and then the workers, go by their merged surveys."""
-        self.dealt.survey = replace(view, held_up=self._held_up(self.world))
+        self.dealt.survey = replace(view, held_up=self._held_up(self.world, float(self._clock.time)))
         self._shards.tell(commands.ShareFleetView(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:

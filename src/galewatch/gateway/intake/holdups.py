@@ -19,15 +19,17 @@ import numpy as np
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Rows
 from galewatch.gate.records import Heartbeats
-from galewatch.gate.state.holdups import DELAY_SHARE, RETELL_S
+from galewatch.gate.state.holdups import RETELL_S
 from galewatch.gate.state.memory import remember
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.intake.crowding import SLOW_S
 from galewatch.gateway.intake.shares import SENDERS_MAX
-from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target
 
 TELL_EVERY_S = 1.0
+DELAY_SHARE = 0.25
+"""A delay of this part of a `silent_for_s` is one that matters, so the gates are told that often."""
 BEHIND_S_MAX = 15.0
 """A sender whose requests wait is held back once it has fallen this far behind, or `DELAY_SHARE` of a
 `silent_for_s` if that is less."""
@@ -68,7 +70,9 @@ class Holdups:
         """These two have yet to be logged."""
         self._told: dict[tuple[str, int], set[int]] = {}
         """By channel and epoch: the series of heartbeats that have lately been put in `_came`."""
-        self._told_since = self._held_back_told_at = -math.inf
+        self._told_since = self._held_back_told_at = self._logged_at = self._took_heartbeats_at = -math.inf
+        self._is_awaited = True
+        """Whether the gates may expect another record. They may of an earlier process of this name."""
 
     def note_wait(self, sender: Hashable) -> None:
         remember(self._has_waited, sender, True, SENDERS_MAX)
@@ -107,7 +111,10 @@ class Holdups:
     def _note_heartbeats(self, channel: str, rows: Rows, catalog: Catalog, signals: dict[str, float]) -> None:
         is_read = np.array([False, *(block.signal in signals for block in catalog.blocks), False])
         series = rows.series[is_read.take(catalog.starts.searchsorted(rows.series, side="right"))]
-        told = self._told.setdefault((channel, rows.epoch), {STRAY})
+        if not len(series):
+            return
+        self._took_heartbeats_at = time.monotonic()
+        told = self._told.setdefault((channel, rows.epoch), set())
         if new := set(series.tolist()) - told:
             told |= new
             came = self._came.setdefault(channel, {})
@@ -133,9 +140,11 @@ class Holdups:
             if now - spell.last < min(spell.last - spell.began, BACKOFF_S_MAX):
                 self._held_back.add(channel)
         if silences_s := _silences_s(backend.settings.policy):
-            is_due = now - self._held_back_told_at >= DELAY_SHARE * min(silences_s.values())
-            if self._came or (self._held_back and is_due):
-                await self._log_heartbeats(now)
+            every_s = max(TELL_EVERY_S, DELAY_SHARE * min(silences_s.values()))
+            due_since = now - every_s + TELL_EVERY_S / 2
+            has_news = self._came or (self._held_back and self._held_back_told_at <= due_since)
+            if has_news or (self._is_awaited and self._logged_at <= due_since):
+                await self._log_heartbeats(every_s, now)
         else:
             self._held_back, self._came, self._told = set(), {}, {}
         for channel, spell in list(self._overloads.items()):
@@ -148,18 +157,23 @@ class Holdups:
                 )
                 del self._overloads[channel]
 
-    async def _log_heartbeats(self, now: float) -> None:
+    async def _log_heartbeats(self, every_s: float, now: float) -> None:
         came, held_back, self._came, self._held_back = self._came, self._held_back, {}, set()
         listed = {channel: {of: sorted(ids) for of, ids in its.items()} for channel, its in came.items()}
+        here, goes_on = self._backend.local_machine, now - self._took_heartbeats_at < RETELL_S
+        name, next_within_s = f"{here.machine.name}#{here.number}", 1.5 * every_s + TELL_EVERY_S
+        self._is_awaited = True
         try:
-            record = Heartbeats(self._backend.local_machine.machine.name, listed, sorted(held_back))
-            await self._backend.gates.append(record)
+            await self._backend.gates.append(
+                Heartbeats(name, listed, sorted(held_back), next_within_s if goes_on else None)
+            )
         except Unavailable:
             self._held_back |= held_back
             for channel, its in came.items():
                 for of, ids in its.items():
                     self._came.setdefault(channel, {}).setdefault(of, set()).update(ids)
             raise
+        self._logged_at, self._is_awaited = now, goes_on
         if held_back:
             self._held_back_told_at = now
 

@@ -79,6 +79,10 @@ class Silence(Fold):
         if most_s >= unknown_after_s and self._possible != State.FIRING:
             self.doubt(State.UNKNOWN, 0)
 
+    def put_off(self, flow: _Flow) -> None:
+        """It need not fire until it has lasted long enough from now."""
+        self._flowed_s = flow.steady_s
+
     def doubt(self, states: int, position: int) -> None:
         self._possible |= states
         self._sure_runs.clear()
@@ -161,6 +165,12 @@ class Silences:
                 if _standing(silence) != before:
                     changed.add(series)
         return changed
+
+    def put_off(self, is_held_up: Callable[[int], bool]) -> None:
+        """`is_held_up` takes a series' number. See `holdups.py`."""
+        for series in filter(is_held_up, self._of):
+            for condition, silence in self._of[series].items():
+                silence.put_off(self._flows[condition.signal, self._site_of(series)])
 
     def doubt(self, series: int, signal: str, only: Condition | None = None) -> None:
         for condition in self._conditions[signal]:

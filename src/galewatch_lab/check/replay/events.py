@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from galewatch_lab.check.evidence import scrapes
+from galewatch_lab.check.evidence.holdups import Holdups
 from galewatch_lab.check.evidence.scrapes import Scrapes
 from galewatch_lab.check.evidence.series import SeriesHistory
 from galewatch_lab.check.evidence.silences import TICK_S
@@ -42,6 +43,7 @@ class Events:
         self._trials, self._needs, self._reviews = trials, needs, reviews
         self._share, self._is_divisible = share, is_divisible(log)
         self._scrapes = Scrapes(history.telemetry, log.labels, lambda: world.policy)
+        self._holdups = Holdups(log.notes, log.time_at)
         self._lapsing: dict[tuple[int, int], float] = {}
         """The series and variants that may fall silent, each with the date of its newest sample."""
         self._looks_at: dict[tuple[int, int], float] = {}
@@ -205,6 +207,8 @@ class Events:
 
     def _listen(self) -> None:
         evidence = self._world.evidence
+        if held_up := self._holdups.since_last_asked(self._agenda.position, self._agenda.time):
+            evidence.silences.put_off(lambda number: self._log.series.describe(number)[1][0] in held_up)
         for number in sorted(
             evidence.silences.tick(self._agenda.time, evidence.epoch.policy.unknown_after_s)
         ):
