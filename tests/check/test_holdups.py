@@ -1,4 +1,4 @@
-"""The checker calls for no action on a silence that the log shows to be Galewatch's own, and for all others."""
+"""The checker calls for an action on every silence but those that the log shows to be Galewatch's own."""
 
 import pytest
 

@@ -9,6 +9,7 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.evidence.event import Event
 from galewatch.gate import records
+from galewatch.gate.gate import Gate
 from galewatch.gateway.intake import holdups
 from galewatch.gateway.intake.admission import OVERLOADED
 from galewatch.policy.inventory import Patch
@@ -154,6 +155,17 @@ def test_the_last_hosts_of_a_gateway_are_acted_on_when_they_die(monkeypatch):
     fleet.run(20)
     fleet.run(35, ["h0", "h1"])
     assert sorted(fleet.acted()) == ["cycle h0", "cycle h1"]
+
+
+def test_a_gate_that_restarts_in_the_middle_of_it_has_the_same_state(monkeypatch):
+    (fleet := Fleet(monkeypatch)).run(20)
+    fleet.run(15, each_second=fleet.refuse("n2", "a"), quiet="a")
+    fleet._apply()
+    restarted, apply = Gate(fleet._gate.checkpoint()), fleet._gate.apply
+    fleet._gate.apply = lambda entries: (restarted.apply(entries), apply(entries))[1]
+    fleet.run(60, each_second=fleet.refuse("n2", "a"), quiet="a")
+    fleet._apply()
+    assert (fleet.acted(), restarted.checkpoint()) == ({}, fleet._gate.checkpoint())
 
 
 def test_targets_that_have_left_are_forgotten(monkeypatch):
