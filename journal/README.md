@@ -34,6 +34,12 @@ These twenty designs explain most of the system.
 
 The other designs follow by topic, and [some have been replaced](#replaced). [Test reports](tests/README.md) have their own folder.
 
+## The designs of 0.11.0
+
+| entry | decision |
+|---|---|
+| [Beginning 0.11.0](beginning-0-11-0.md) | Set the unreleased features aside, raise each format once, and freeze folders of 0.10.0 |
+
 ## The designs of 0.10.0
 
 Where an entry further down disagrees with one of these, this one describes today's code.
