@@ -8,6 +8,7 @@
 
 - A drill's folders count only if there are no others, and the report names them.
 - A later generation outranks entries that it lacks only if it was a take-over, by its record or by DIR.
+- A generation that the log began by itself continues folders whose entries it all has.
 - In any other case `recover` changes nothing, names both sets of folders, and asks for one. A plain copy and a real move leave the same bytes, so nothing else can settle it.
 
 | Option | Why not |
@@ -18,8 +19,6 @@
 | Keep the purpose in the membership, which is in every snapshot | Backups of 0.10.0 lack it, and a leader of 0.10.0 would drop it. The search is needed anyway. |
 
 My first version refused a recovery whose own record was archived, or made by 0.9.0, beside older disks. An existing test showed it. DIR's generation now vouches for those.
-
-**What is left.** A drill's backup whose first record has expired, brought with nothing that it lacks and with the original's DIR, passes for a later generation. Nothing acknowledged in those folders is then lost.
 
 **Test.** `tests/recovery/test_whose_history.py` mixes seeded drills, take-overs, restores and copies.
 

@@ -56,17 +56,18 @@ def test_a_recovery_ends_where_the_real_cluster_did_or_names_the_two_histories(t
     copied = real[: len(real) - (lacking := dice.randrange(3))]
     copy = folder(tmp_path / "copy", log := branch(copied, 2000, None, dice.randrange(30)), lineage=lineage)
     if lacking:
-        with pytest.raises(InvalidInput, match=f"two histories.* {copy}, and lacks .*{disk}"):
+        with pytest.raises(InvalidInput, match=f"two histories.* {copy}, and has parted .*{disk}"):
             salvaged(*paths, copy)
     else:
         assert salvaged(*paths, copy).last.index == log[-1].index
 
 
-def test_a_drill_whose_first_record_is_archived_outranks_nothing(tmp_path):
+@pytest.mark.parametrize("originals", [LOG, LOG[:8]], ids=["later", "earlier"])
+def test_a_drill_whose_first_record_is_archived_outranks_nothing(tmp_path, originals):
     drill = folder(tmp_path / "drill", branch(LOG[:15], 1000, "drill", 40), lineage="c-1000")
     next(drill.glob(f"log/{11:016}-*")).unlink()
     with pytest.raises(InvalidInput, match="two histories"):
-        salvaged(drill, folder(tmp_path / "disk", LOG))
+        salvaged(drill, folder(tmp_path / "disk", originals))
 
 
 def test_a_drill_gets_a_token_of_its_own_and_its_data_is_named_as_a_drills(tmp_path):

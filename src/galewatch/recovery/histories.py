@@ -3,6 +3,7 @@
 A later generation is not always the cluster's. A drill or a copy begins one too, while the original goes on.
 - A drill's folders count only if there are no others.
 - A generation outranks entries that it lacks only if an operator has told `recover` that it takes over.
+- One that the log began by itself continues the folders whose entries it all has.
 - Otherwise either history may be the real one, and the operator must leave the other out.
 """
 
@@ -43,11 +44,14 @@ class History:
         is_vouched_for = taken_over > its_generation and taken_over in self.recoveries
         if is_vouched_for or any(purpose == "take_over" for _, purpose in later):
             return True
-        last = earlier.latest().last
+        if not (last := earlier.latest().last).index:
+            return True
+        if max(self.recoveries, default=0) > its_generation:
+            return False  # Nothing says what that recovery was for. A drill would have unset the actuators.
         ledger = max((one.latest() for one in self.moments), key=lambda one: one.last.index)
         # After they have parted, two histories may give one index the same term.
         parted_at = min([ledger.retention.own_from, *(index for index, _ in later)])
-        return not last.index or (last.index < parted_at and ledger.includes(last))
+        return last.index < parted_at and ledger.includes(last)
 
 
 def choose(folders: list[Remains], taken_over: int) -> tuple[History, set[Path]]:
@@ -78,7 +82,7 @@ def choose(folders: list[Remains], taken_over: int) -> tuple[History, set[Path]]
     if rivals:
         raise InvalidInput(
             f"those folders hold two histories. Generation {latest.generation} is in {_listed(own)}, and "
-            f"lacks entries that are in {_listed(rivals)}. It may have replaced them, or be a copy or a "
+            f"has parted from {_listed(rivals)}. It may have replaced them, or be a copy or a "
             "drill, and they do not say which. Give only the folders of the cluster that was in service"
         )
     return latest, {moment.data for history in drills for moment in history.moments}
