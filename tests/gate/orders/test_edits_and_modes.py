@@ -149,7 +149,7 @@ def test_a_veto_ends_at_a_recovery_under_a_condition_that_is_new(rig, drain, rec
 def test_a_kind_cannot_shed_a_veto_by_being_renamed(rig, drain, then):
     cancel(rig)
     if then == "a hold":
-        rig.record(records.Hold("host", "h5", True))
+        rig.record(records.Hold("host", "h5", True, author="ann"))
     if then == "recovery":
         rig.heal("h5")
         rig.wait(0)

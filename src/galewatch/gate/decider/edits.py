@@ -23,8 +23,11 @@ from galewatch.gate.decider.target_state import (
     step_after,
 )
 from galewatch.gate.lockstep import Objection
+from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.kinds import kinds_lacking
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.scopes import is_within
+from galewatch.log.ledger.tokens import speaks_for
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import split_key
 
@@ -79,11 +82,23 @@ def _orphaned_holds(old: Policy, new: Policy, states: dict[str, TargetState], co
     dropped = kinds_lacking(old, new)
     for hold in (hold for hold in controls.all_holds if hold.kind in dropped):
         wholes = controls.holds.get(replace(hold, kind=None).name, ())
-        if all((whole.hold.expires or math.inf) < (hold.expires or math.inf) for whole in wholes):
+        if not any(_stands_in_for(whole.hold, hold) for whole in wholes):
             what = hold.subject if hold.is_of_many else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             remedy = f"Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
-            yield (hold.name, f"{cause}. {remedy}")
+            is_anothers = any(whole.hold.author != hold.author != AGENT for whole in wholes)
+            whose = f". It is {hold.author}'s, and no other person's hold stands in for it" * is_anothers
+            yield (hold.name, f"{cause}. {remedy}{whose}")
+
+
+def _stands_in_for(whole: Hold, hold: Hold) -> bool:
+    """Tells whether a hold on all kinds keeps the word of one on the same targets and one kind.
+
+    Another person's does not, since they may release it without knowing what else it stands for.
+    """
+    is_own = hold.author == AGENT or speaks_for(whole.author, hold.author)
+    reaches_as_far = not hold.is_of_many or is_within(hold.scope, whole.scope)
+    return is_own and reaches_as_far and (whole.expires or math.inf) >= (hold.expires or math.inf)
 
 
 def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
