@@ -10,4 +10,6 @@ The review asked for one function of the whole resulting configuration, run for 
 
 **Test.** `tests/gate/commons/test_served_kinds.py`.
 
+One older test, `test_a_webhooks_drain_is_not_undone_through_kubernetes`, gave a gate a setting that no gateway would have logged. Its kinds now have Kubernetes' verbs, and its stored log was recorded again. The transcript differs only by the budget of a kind that it no longer has.
+
 **Cost.** A loop over the policy's kinds for each such order.

@@ -95,8 +95,10 @@ def test_a_kind_that_awaits_its_undo_is_not_moved_to_another_actuator(address, i
 
 
 def test_a_webhooks_drain_is_not_undone_through_kubernetes():
-    rig = drained("")
-    rig.record(records.Setting("actuator", f"{kubernetes.PREFIX}/config"))
+    rig = rig_with(f"drain: {{{WHEN}, verb: drain_host}}", f"{UNDRAIN[:-1]}, verb: undrain_host}}")
+    rig.do("drain", "h1")
+    rig.heal("h1")
+    rig.record(records.Setting("actuator", f"{kubernetes.PREFIX}/config")).raise_if_refused()
     assert (rig.vote("undrain", "h1"), list(rig.pages)) == (["other_actuator"], ["other_actuator undrain"])
     rig.record(records.Setting("actuator", ACTUATOR))
     rig.do("undrain", "h1")
