@@ -6,6 +6,7 @@ The designs of the checker, the simulator and the benchmark are in [the journal'
 | entry | method | result | limits |
 |---|---|---|---|
 | [The core before 0.11.0](0.11.0-core.md) | Four records under faults, random input across layouts, and scenes of overload and rate limits | Nothing lost or repeated. Five open bugs, two of them new since 0.10.0 | Four shared cores, and small fleets |
+| [The operator's tools, before 0.11.0](0.11.0-operators.md) | One repair in the middle of another, and upgrades from 0.10.0 | Six bugs. Two lose or misreport acknowledged events after a restore by hand | Small fleets on one host, with no TLS |
 | [The outside cases on 0.10.0](the-outside-cases.md) | All 459 reproductions and feature checks, on the final code | 371 held unchanged and 74 as adapted copies, 9 failed, and 5 were not staged | A crowded host, so two late results may hide a regression |
 | [A newcomer reads 0.10.0](a-newcomer-reads-0.10.0.md) | Follow one event through the code, then review each changed test and check | 32 docstrings rewritten. No released decision changes, and the checker's speed-ups change no answer in 84 lives | One test is weaker in a way that matters. Two checks were too, and their narrowing has had no review |
 | [Testing trust, and the second climb's changes](testing-trust-and-the-second-climb.md) | A model-run tester's runs on selectors, shadows, the report, silent hosts, deciders' faults and an upgrade | No bug in the code. The manual's recipe for going live could leave hosts drained | Small fleets and light load |
