@@ -6,8 +6,8 @@
 
 **Causes.** Any change of the product redraws every seed's story, so each run of CI on new code was a fresh draw. We counted how often a seed catches each bug, and found four things.
 
-1. Sixteen bugs were hunted in whole random storms, at 25 s or more for a seed. Seven more needed a rare moment in a random life or log. One such bug could take the whole limit.
-2. Six aimed storms depended on what the stage drew, such as whether the target can settle. They caught their bugs in at most two of five seeds, and had only 20.
+1. Sixteen bugs were hunted in whole random storms, at 25 s or more for a seed. Eight more needed a rare moment in a random life or log. One such bug could take the whole limit.
+2. Four aimed storms depended on what the stage drew, such as whether the target can settle. They caught their bugs in at most two of five seeds, and had only 20.
 3. The seed that failed with nothing planted was a bug of the product, [3987](bug-3987-one-gate-said-that-nothing-was-decided.md).
 4. Two storms failed with nothing planted, and there the storms were wrong. `KNOWN_TO_FAIL` had hidden one of them.
 
@@ -20,9 +20,25 @@
 
 - Each bug is a test of its own. It runs with the quick tests, on every core.
 - A bug is planted as its module is imported, so the source is not copied and compiled again. Each seed runs in a fork, since a run that fails leaves its patches in place.
-- The 23 dear or rare bugs have short scripts: `aimed.py` for clusters, and `aimed_lives.py` for one gate. A script only makes trouble. The scope's own checks still judge it, and the catching seed must still pass with nothing planted.
+- The 24 dear or rare bugs have short scripts: `aimed.py` for clusters, and `aimed_lives.py` for one gate. A script only makes trouble. The scope's own checks still judge it, and the catching seed must still pass with nothing planted.
 - Storms fix the draws that they need.
 - `python -m tests.simulation.plant --rate N` counts the seeds that catch each bug.
+
+**Result.** All 103 were caught in 31 minutes of one core, on a host with a load average of 70. The slowest took 90 s.
+The counts below stopped at three or four catches, so they are rough.
+
+| Scope | Seeds allowed | Share that catch, for the worst bug |
+|---|---|---|
+| The new scripts | 100 | 1 of 3 for a shard's replay, where the rest crashed in another way. 3 of 4 or more for the others |
+| The older aimed storms | 20 | 3 of 5 |
+| `log` | 3,000 | 1 of 82, at 0.4 s a seed |
+| The other random scopes | 100 | 3 of 39 in `retention`, and then 1 of 9 |
+
+At those rates, a change lets some bug through by chance about once in 3,000 times, nearly always the one in `retention`.
+
+**Two more seeds failed with nothing planted** once stories had shifted, and both times the simulator's judge was behind the product.
+The guard labels a service that it keeps wide `galewatch.io/ready-in-doubt`, and `discovery` had never met that. It now requires the label.
+A scoped approval that names no target is now refused by the decider, as a conflict if there is no such action. `teams` required the code `forbidden`, and now takes any refusal in that one case.
 
 **Options.** Pinning the seed that catches each bug is cheapest, and breaks at every change. Stored logs would pin the stories, but half of the bugs are in code that writes the log. More seeds and more time would have left the draw in place.
 

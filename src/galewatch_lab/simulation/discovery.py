@@ -1,7 +1,8 @@
 """A cluster that follows a source of its inventory, while both the cluster and the source fail.
 
 - The inventory passes only through states that the source has had, and never goes back to an earlier one.
-  While the guard doubts a loss, a service may also keep instances that it had, as not serving.
+  While the guard doubts a loss, a service may also keep instances that it had, as not serving. It then
+  has the label that puts its readiness in doubt.
 - Once all is well again, it reaches the source's last, if need be once a person accepts a loss.
 """
 
@@ -141,6 +142,8 @@ def _keeps(logged: Service, listed: Service, before: Service) -> bool:
     """Whether it is as listed, but for lost instances that make up no more than its former number."""
     if len(logged.instances or logged.hosts) > len(before.instances or before.hosts):
         return False
+    if listed.hosts:  # The instances that the source does list may be all that are ready.
+        listed = replace(listed, labels=listed.labels | {"galewatch.io/ready-in-doubt": "true"})
     if not logged.instances:
         kept = set(logged.gone).intersection(before.hosts).difference(listed.hosts)
         hosts, gone = (tuple(one for one in some if one not in kept) for some in (logged.hosts, logged.gone))

@@ -104,6 +104,10 @@ class _Judge:
                 subject = order.of, order.target
             case records.Request() if order.kind in policy.actions:
                 subject = policy.actions[order.kind].target, order.target
+            case records.Approve(subject=None) | records.Resolve(subject=None):
+                if not row.error:  # The life names the target of every action that exists.
+                    raise Broken(f"an order about no action was obeyed: {order} gave {row}")
+                return
             case records.Approve() | records.Resolve():
                 subject = order.subject
             case records.Retract() if order.signal in policy.signals:
