@@ -5,6 +5,7 @@ import contextlib
 import json
 from itertools import cycle, pairwise
 from types import SimpleNamespace
+from unittest import mock
 from unittest.mock import AsyncMock
 
 import pytest
@@ -48,7 +49,7 @@ class Cluster:
         body = {"status": "success", "data": data, "warnings": [one.format(url) for one in self.warnings]}
         return HttpResponse(200, json.dumps(body).encode(), 0, url)
 
-    async def _store(self, backend, _intake, _sender, collected):
+    async def _store(self, backend, _intake, _channel, _sender, collected):
         if backend.local_machine.machine.name in self.refused:
             raise Unavailable("the intake is full")
         if next(self.declines, False):
@@ -87,7 +88,7 @@ class Cluster:
         async def run():
             asyncio.get_running_loop().time = lambda: self.now
             running = asyncio.gather(
-                *(promql.PromqlPoller(self._backend(one), None).run() for one in MEMBERS)
+                *(promql.PromqlPoller(self._backend(one), mock.Mock()).run() for one in MEMBERS)
             )
             while self.now < seconds:
                 self.now += 0.25
