@@ -8,9 +8,11 @@ signals:
     of: service
     # The labels `namespace` and `service` must name the autoscaler's workload.
     # Without `honor_labels`, `namespace` may be the exporter's own, and `exported_namespace` the workload's.
+    # An autoscaler whose bounds are equal is pinned on purpose, so it reads as having one to spare.
     query: >-
       min by (namespace, service) (label_replace(label_replace(
-      (kube_horizontalpodautoscaler_spec_max_replicas - kube_horizontalpodautoscaler_status_current_replicas)
+      ((kube_horizontalpodautoscaler_spec_max_replicas == bool kube_horizontalpodautoscaler_spec_min_replicas) > 0
+      or kube_horizontalpodautoscaler_spec_max_replicas - kube_horizontalpodautoscaler_status_current_replicas)
       * on (namespace, exported_namespace, horizontalpodautoscaler, instance)
       group_left (scaletargetref_name) kube_horizontalpodautoscaler_info,
       "service", "$1", "scaletargetref_name", "(.+)"),

@@ -71,12 +71,13 @@ def ended_pod(name, phase):
     return pod(name) | {kube("pod_status_phase", namespace="shop", pod=name, phase=phase): 1}
 
 
-def autoscaler(replicas, limit):
+def autoscaler(replicas, limit, least=1):
     its = {"namespace": "shop", "horizontalpodautoscaler": "web-by-cpu"}
     return {
         kube("horizontalpodautoscaler_info", **its, scaletargetref_name="web"): 1,
         kube("horizontalpodautoscaler_status_current_replicas", **its): replicas,
         kube("horizontalpodautoscaler_spec_max_replicas", **its): limit,
+        kube("horizontalpodautoscaler_spec_min_replicas", **its): least,
     }
 
 
@@ -303,6 +304,8 @@ STORIES = [
         acts=["17 raise_limit shop/web by=2.0 max=20.0"],
     ),
     Story("autoscaler-at-limit", "a short peak", 25, autoscaler({0: 8, 2: 10, 12: 9}, 10)),
+    Story("autoscaler-at-limit", "a singleton that is pinned", 25, autoscaler(1, 1)),
+    Story("autoscaler-at-limit", "pinned after a peak", 30, autoscaler({0: 8, 2: 10}, 10, {0: 2, 9: 10})),
     Story(
         "success-rate",
         "a deploy that fails on and off",

@@ -62,8 +62,16 @@ def test_a_rollback_goes_ahead_exactly_if_it_can_lose_no_pod_to_a_template_that_
     states = {plural: draw.choice(["there", "there", "there", "gone", "forbidden"]) for plural in needs}
     volumes = [{"name": plural, **source} for plural, source in needs.items()]
     volumes.append({"name": "spare", "configMap": {"name": "never", "optional": True}})
-    good = {"metadata": {}, "spec": {"containers": [{"image": "web:v1"}], "volumes": volumes}}
+    mounts = [{"name": volume["name"]} for volume in volumes]
+    volumes.append({"name": "unmounted", "configMap": {"name": "never"}})
+    container = {"image": "web:v1", "volumeMounts": mounts, "env": [{"name": "A", "valueFrom": {}}]}
+    good = {"metadata": {}, "spec": {"containers": [container], "volumes": volumes}}
     bad = {"metadata": {}, "spec": {"containers": [{"image": "web:v2"}]}}
+    if has_new_field := draw.random() < 0.4:
+        places = [good["spec"], container, container["env"][0]["valueFrom"], draw.choice(volumes[:-1])]
+        draw.choice(places)["ofALaterKubernetes"] = {"name": "old"}
+    if draw.random() < 0.3:
+        good["spec"]["ofBothVersions"] = bad["spec"]["ofBothVersions"] = "same"
     spec = {"replicas": 4, "selector": {}, "strategy": strategy, "template": bad}
     web = server.add("deployments", "web", kind="Deployment", spec=spec)
     for number, template in enumerate([good, bad], 1):
@@ -86,7 +94,8 @@ def test_a_rollback_goes_ahead_exactly_if_it_can_lose_no_pod_to_a_template_that_
 
     server.carry = forbid
     answer = server.ask("execute", action("rollback_deploy", "shop/web", **{"from": "v2", "to": "v1"}))
-    is_unsafe = "gone" in states.values() or ("forbidden" in states.values() and loses_a_pod)
+    is_unknown = has_new_field or "forbidden" in states.values()
+    is_unsafe = "gone" in states.values() or (is_unknown and loses_a_pod)
     assert answer.outcome == (Outcome.REFUSED if is_unsafe else Outcome.RUNNING)
     assert ("volumes" in server.objects["deployments", "web"]["spec"]["template"]["spec"]) != is_unsafe
 

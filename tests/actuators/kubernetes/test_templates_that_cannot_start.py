@@ -5,6 +5,7 @@ import json
 import pytest
 
 from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes.references import PLAIN_CONTAINER_FIELDS, PLAIN_POD_FIELDS
 from tests.actuators.kubernetes.scene import action, mark_ready, pods, reply, roll_back
 from tests.kubelet import images_of, workload
 from tests.kubernetes import AGENT, RBAC
@@ -26,6 +27,23 @@ NEEDS = {
     "RuntimeClass": ({"runtimeClassName": "old"}, {"apiVersion": "node.k8s.io/v1", "handler": "runsc"}),
 }
 """By kind: what a pod's spec says to need one, and the rest of such an object."""
+DEVICES = {"devices": {"requests": [{"name": "gpu", "exactly": {"deviceClassName": "gpu"}}]}}
+SCRATCH = {"volumeClaimTemplate": {"spec": CLAIM | {"storageClassName": "old"}}}
+MORE_NEEDS = {
+    "ResourceClaimTemplate": (
+        {"resourceClaims": [{"name": "gpu", "resourceClaimTemplateName": "old"}]},
+        {"apiVersion": "resource.k8s.io/v1", "spec": {"spec": DEVICES}},
+    ),
+    "ResourceClaim": (
+        {"resourceClaims": [{"name": "gpu", "resourceClaimName": "old"}]},
+        {"apiVersion": "resource.k8s.io/v1", "spec": DEVICES},
+    ),
+    "Secret": ({"volumes": [{"name": "v", "azureFile": {"secretName": "old", "shareName": "files"}}]}, {}),
+    "StorageClass": (
+        {"volumes": [{"name": "v", "ephemeral": SCRATCH}]},
+        {"apiVersion": "storage.k8s.io/v1", "provisioner": "example.com/disks"},
+    ),
+}
 OLD_SECRET = NEEDS["Secret"][0]
 KINDS = "Deployment", "StatefulSet"
 
@@ -60,12 +78,17 @@ def replace_v1(plane, namespace, kind, old, new):
     eventually(lambda: {pod["uid"] for pod in pods(plane, namespace).values()} - before, "a pod of v2")
 
 
-def deploy(plane, namespace, kind, version, pod):
+def deploy(plane, namespace, kind, version, pod, mounts=True):
     def revisions():
         return len(plane.get("replicasets,controllerrevisions", "-n", namespace)["items"])
 
     manifest, before = workload(namespace, "web", f"web:{version}", 1, kind), revisions()
-    manifest["spec"]["template"]["spec"] |= pod
+    spec = manifest["spec"]["template"]["spec"]
+    spec |= pod
+    if mounts:
+        spec["containers"][0]["volumeMounts"] = [
+            {"name": volume["name"], "mountPath": f"/{volume['name']}"} for volume in pod.get("volumes", ())
+        ]
     if kind == "Deployment":
         manifest["spec"]["strategy"] = {"rollingUpdate": {"maxSurge": 0, "maxUnavailable": 1}}
     plane.kubectl("replace" if before else "create", "--filename=-", stdin=json.dumps(manifest))
@@ -73,11 +96,11 @@ def deploy(plane, namespace, kind, version, pod):
 
 
 @pytest.mark.parametrize(
-    ("kind", "needed"),
-    list(zip(KINDS * 3, NEEDS, strict=True)),
+    ("kind", "needed", "need"),
+    [(KINDS[turn % 2], *each) for turn, each in enumerate([*NEEDS.items(), *MORE_NEEDS.items()])],
 )
-def test_3015_a_rollback_is_refused_until_what_its_template_needs_is_back(plane, name, kind, needed):
-    pod, rest = NEEDS[needed]
+def test_3015_a_rollback_is_refused_until_what_its_template_needs_is_back(plane, name, kind, needed, need):
+    pod, rest = need
     let_read_secrets(plane, name)
     deploy(plane, name, kind, "v1", pod)
     deploy(plane, name, kind, "v2", {})
@@ -155,3 +178,47 @@ def test_3162_no_serving_pod_is_stopped_for_a_template_whose_pull_secret_is_gone
 
     plane.kubectl("create", "secret", "generic", "old", "-n", name)
     assert reply(plane, "execute", roll_back(name, "v2", "v1")).outcome == Outcome.RUNNING
+
+
+@pytest.mark.parametrize(
+    ("source", "words"),
+    [
+        ({"nfs": {"server": "old.example", "path": "/"}}, "whatever its nfs refers to"),
+        (
+            {"csi": {"driver": "secrets-store.csi.k8s.io", "volumeAttributes": {"secretProviderClass": "a"}}},
+            "the SecretProviderClass a, which may",  # This cluster does not serve the kind.
+        ),
+    ],
+)
+def test_5080_no_serving_pod_is_stopped_for_what_cannot_be_looked_up(plane, name, source, words):
+    replace_v1(plane, name, "Deployment", {"volumes": [{"name": "v"} | source]}, {})
+    serve(plane, name, "v2")
+    refusal = reply(plane, "execute", roll_back(name, "v2", "v1"))
+    assert refusal.outcome == Outcome.REFUSED and words in refusal.note
+
+
+@pytest.mark.parametrize(
+    ("pod", "outcome"),
+    [
+        (NEEDS["ConfigMap"][0], Outcome.RUNNING),
+        ({"imagePullSecrets": [{"name": "[]"}]}, Outcome.RUNNING),
+        (NEEDS["PersistentVolumeClaim"][0], Outcome.REFUSED),
+    ],
+)
+def test_5082_of_what_no_container_uses_only_a_claim_bars_a_rollback(plane, name, pod, outcome):
+    deploy(plane, name, "Deployment", "v1", pod, mounts=False)
+    deploy(plane, name, "Deployment", "v2", {})
+    assert reply(plane, "execute", roll_back(name, "v2", "v1")).outcome == outcome
+
+
+def test_5080_the_servers_schema_has_no_field_that_was_overlooked(plane):
+    schemas = plane.call("GET", "openapi/v3/api/v1")["components"]["schemas"]
+    pod, container = (
+        set(schemas[f"io.k8s.api.core.v1.{one}"]["properties"]) for one in ("PodSpec", "Container")
+    )
+    assert container ^ PLAIN_CONTAINER_FIELDS == {"env", "envFrom"}
+    assert pod ^ PLAIN_POD_FIELDS == {
+        *("containers", "initContainers", "ephemeralContainers", "volumes", "imagePullSecrets", "nodeName"),
+        *("serviceAccount", "serviceAccountName", "priorityClassName", "runtimeClassName", "resourceClaims"),
+        "schedulerName",
+    }

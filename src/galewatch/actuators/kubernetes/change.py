@@ -113,9 +113,13 @@ def _place(collection: str, found: Object) -> str:
     return hashed(f"{collection}/{found['metadata']['name']}")
 
 
+def is_name(name: str) -> bool:
+    return bool(_NAME.fullmatch(name))
+
+
 def checked(name: str) -> str:
     """A name goes into a path, where an empty or odd one could mean another object, or all of them."""
-    if not _NAME.fullmatch(name):
+    if not is_name(name):
         raise ChangeDeclined(f"{name[:300]!r} is not a Kubernetes name")
     return name
 

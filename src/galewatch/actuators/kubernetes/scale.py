@@ -73,6 +73,8 @@ class Scale(WorkloadChange):
                 return ActuatorReply(Outcome.DONE, f"{field} is {old}, and nothing is left to undo")
         if not old or (self._is_stopped and not attempt.undoes):  # An idle autoscaler can still be put back.
             raise ChangeDeclined("replicas is 0: someone has stopped the workload")
+        if not (attempt.undoes or attempt.by_person) and _is_fixed(target):
+            raise ChangeDeclined(f"minReplicas and maxReplicas are both {old}: someone has fixed the count")
         new = min(old + by, most) if by > 0 else max(old + by, least)
         if (new - old) * by <= 0:  # A count that is beyond its bound already is never moved the other way.
             if attempt.undoes and abs(steps.opposed(target, -by)) >= abs(by):
@@ -158,6 +160,13 @@ class Scale(WorkloadChange):
 
 def _amounts(params: Mapping[str, object]) -> tuple[int, ...]:
     return tuple(int(float(str(params[name]))) for name in ("by", "max"))
+
+
+def _is_fixed(target: Object) -> bool:
+    """Whether it is an autoscaler whose bounds meet, and not because a scale has lowered the upper one."""
+    spec = target["spec"]
+    is_lowered = any(step.size < 0 for step in steps.in_force(target).values())
+    return spec.get("maxReplicas") == spec.get("minReplicas", 1) and not is_lowered
 
 
 def _least(target: Object) -> int:
