@@ -26,9 +26,12 @@ A member that has been full for a while catches up by the leader's snapshot, whi
 
 The reserve now grows by twice the snapshot, which allows for its updates, in steps of 4 MiB and up to an eighth of the disk.
 
+**A wrong guess.** I first went by the snapshot on disk. The stage's test passed, and the real cluster still failed: a snapshot is written only when a segment is sealed, and the producers had all come since.
+So the ledger now counts what its producers will take once each has a whole history.
+
 **Test.** `tests/log/storage/test_full_backlog.py`.
 
-**Cost.** No disk for a snapshot under 2 MiB, and about 170 MB at the limit of producers.
+**Cost.** No disk up to about 1,600 producers, and about 170 MB at their limit. A new producer costs one addition, and a batch nothing.
 
 ## Settings spend the reserve
 
@@ -40,7 +43,7 @@ The reserve now grows by twice the snapshot, which allows for its updates, in st
 
 Both are in `tests/known_bugs/test_log.py`.
 
-- A disk that is already full cannot enlarge its reserve. If the snapshot then outgrows it, that member cannot help with a stop (bug 5360).
+- A disk that is already full cannot enlarge its reserve. If new producers then make the snapshot outgrow it, that member cannot help with a stop (bug 5360).
 - Three disks that fill at a stroke, under more writes than the reserve, still hold a stop up ([bug 235](bug-235-clocks-full-disks-and-gates-down.md)).
 
 A fixed reserve for the worst case would end both: 64 MiB in flight, an entry of 128 MiB and twice a snapshot of 85 MB, or about 380 MB on each disk. That is nothing in production, but nearly 2 GB for each local cluster, of which the tests run dozens at once. It was not built.

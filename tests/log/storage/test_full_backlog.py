@@ -26,16 +26,17 @@ def test_two_members_that_have_missed_more_than_their_reserves_help_to_store_a_s
     assert sum(entry.kind == Kind.EVENTS for entry in stage.converge()) == 150
 
 
-def test_they_help_even_if_the_snapshot_is_larger_than_the_reserve_for_entries():
-    """Bug 5026."""
+@pytest.mark.parametrize("entries_since", [0, 100])
+def test_they_help_even_if_the_snapshot_is_larger_than_the_reserve_for_entries(entries_since):
+    """Bug 5026. With no entries since, no snapshot has had the producers yet when the disks fill."""
     stage = Stage.running()
     leader, *full, follower, _ = stage.cast
     for number in range(40):
         stage.write(b"rows", [FrameBatch(1, f"{number} {name:0200}", 1) for name in range(10)])
-    for _ in range(100):
+    for _ in range(entries_since):
         stage.write()
     stage.run(2)
-    assert stage.members[leader].store.snapshot.size > stage.settings.reserve_bytes
+    assert (stage.members[leader].store.snapshot.size > stage.settings.reserve_bytes) == bool(entries_since)
     fill(stage, *full)
     stage.run(2)
     for _ in range(150):

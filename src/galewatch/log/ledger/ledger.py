@@ -156,6 +156,10 @@ def extend(history: bytes | None, batch: FrameBatch, first: int) -> bytes:
     return _SEQ.pack(batch.seq) + (stored + own)[-BATCHES_REMEMBERED * _BATCH.size :]
 
 
+def _bytes_max(producer: str) -> int:
+    return len(producer.encode()) + _SEQ.size + BATCHES_REMEMBERED * _BATCH.size
+
+
 def numbered_batches(entry: Entry) -> Iterator[tuple[str, FrameBatch, int]]:
     """The producer and first position of each batch that `entry` stores or bars under a number."""
     skipped = set(entry.skipped)
@@ -208,6 +212,8 @@ class Ledger:
         """Whether leaders may append joined records. See `joined.py`."""
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to become dormant."""
+        self.producers_bytes_max = 0
+        """What those will take of a snapshot, once each has a whole history."""
         self._dormant: dormant.Dormant = {}
         self._producers_max = producers_max
         self._term_starts: list[tuple[int, int]] = []
@@ -263,8 +269,11 @@ class Ledger:
             producers[producer] = extend(history := producers.get(producer), batch, first)
             if history is not None:
                 producers.move_to_end(producer)
-            elif len(producers) > self._producers_max:
+                continue
+            self.producers_bytes_max += _bytes_max(producer)
+            if len(producers) > self._producers_max:
                 oldest, history = producers.popitem(last=False)
+                self.producers_bytes_max -= _bytes_max(oldest)
                 if last := _SEQ.unpack_from(history)[0]:
                     dormant.keep(self._dormant, oldest, last)
 
@@ -341,7 +350,7 @@ class Ledger:
             part, end = records.decode(_PART, data, end)
             ledger.producers.update(part.producers)
             ledger._dormant |= part.dormant_producers
-        update_at = end
+        ledger.producers_bytes_max, update_at = sum(map(_bytes_max, ledger.producers)), end
         with contextlib.suppress(records.Torn):
             while end < len(data):
                 (snapshot, end), update_at = records.decode(_SNAPSHOT, data, end), end

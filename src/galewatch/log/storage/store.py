@@ -229,7 +229,8 @@ class Store:
             if self.promises.doubt is None:
                 job.steps.append(partial(self._renew_identity, self.promises, self.tail.end))
         if due or not self.promises_saved or job.size >= self._settings.message_bytes:
-            job.steps.append(partial(self.reserve.top_up, self.snapshot.size))
+            snapshot_bytes = max(self.snapshot.size, self.ledger.producers_bytes_max)
+            job.steps.append(partial(self.reserve.top_up, snapshot_bytes))
         job.promises, job.last_index, job.started_at = self.promises, self.tail.last.index, now
         self.running, self._next = job, Job(self.reserve)
         return job
