@@ -20,6 +20,8 @@ A long poll that finds nothing asks for no marks until its last answer.
 
 **Tests.** `tests/simulation/test_unconfirmed_silence.py` runs a scripted storm in which a good sample breaks a run, and is then set aside. The planted bug "take one gate's word that nothing was decided" takes the fix out, and 3 of 3 seeds then failed. `tests/gateway/test_polls.py` has the polls' part.
 
+A model-run tester showed the same on real processes, with two gates short of memory. That script passes with the fix.
+
 **Cost.** A read that follows a new position waits for one confirmation. While fewer than two gates work, or an upgrade has fenced them, it gets 503 where it could be answered before.
 These are medians of 60 reads of `/v1/decisions` on five local machines, in two alternating runs each, at a load average of 70 on 32 cores. The runs agreed to 1 ms.
 
@@ -31,4 +33,4 @@ These are medians of 60 reads of `/v1/decisions` on five local machines, in two 
 
 The second row includes the 50 ms for which a gate that did not mark last leaves marking to the two that did. A poll that is already waiting when a decision comes pays nothing, since that decision's own marks cover its barrier. A large fleet was not timed.
 
-**What is left.** Other reads, such as the overview and the listings, still describe one gate's unconfirmed state if it has made no output. They name no position up to which they are complete.
+**What is left** is bug 5300. Other reads, such as the controls, the overview and the listings, still describe one gate's unconfirmed state if it has made no output. So `/v1/controls` can show no stop after the entry from which one will stand. Every gateway follows the controls, and a person must be able to read them while the gates fail, so we did not make those wait for marks. `tests/known_bugs/test_stop_behind_an_answer.py` shows it.
