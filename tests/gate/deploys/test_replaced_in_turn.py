@@ -106,6 +106,20 @@ def test_a_lone_canary_that_is_replaced_whenever_it_fires_pages():
     assert paged(web) == ["deploy cut short"]
 
 
+@pytest.mark.parametrize("every", [2, 5])
+def test_pods_that_fire_in_turn_page_although_an_autoscaler_removes_healthy_ones(every):
+    web, names = on_v2()
+    for turn in range(28):
+        at = turn % 6
+        if turn % every == 0:
+            web.update(extra := [f"{names[0]}x{turn}"])
+            web.scrape(names + extra)
+            web.update(remove=extra)
+        web.scrape(names[:at] + names[at + 1 :], [names[at]])
+        swap(web, names, at)
+    assert (web.proposed, paged(web)) == (None, ["deploy cut short"])
+
+
 def test_a_few_pods_that_fire_among_healthy_ones_that_leave_do_not_page():
     web, names = on_v2()
     for turn in range(30):

@@ -396,8 +396,10 @@ class Rollouts:
                 were_firing.update(fired)
         for slot in filter(were_bad.__contains__, left):
             if bounded(self._topology.instance_version(slot) or current.version) == current.version:
-                count = count + 1 if were_bad[slot] else 0
-                firing_count = firing_count + (slot in were_firing) if were_bad[slot] else 0
+                if were_bad[slot]:
+                    count, firing_count = count + 1, firing_count + (slot in were_firing)
+                else:  # It may only be an autoscaler's, so it outweighs just one that had fired.
+                    count = firing_count = max(0, firing_count - 1)
         census = self._topology.census(service)
         before = self._touched.old_census.get(service, census)
         width = max(count_on(counts, current.version).total for counts in (before, census))
