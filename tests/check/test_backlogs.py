@@ -67,6 +67,16 @@ def test_a_replay_that_stalls_is_still_behind():
     assert "ADMISSIBLE" in scene.judge().broken
 
 
+@pytest.mark.parametrize(("gain_s", "is_allowed"), [(0, False), (0.05, False), (2, True)])
+def test_a_sender_that_was_in_time_is_behind_until_it_is_in_time_again(gain_s, is_allowed):
+    scene = Scene()
+    replay(scene, 0, 0, 0, 10)
+    scene.wait(70)
+    replay(scene, 20, 60, gain_s, 40)
+    scene.act("drain_host", "h7")
+    assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed
+
+
 def test_a_lag_that_wavers_around_the_limit_waits_only_once():
     scene = Scene()
     for step in range(12):

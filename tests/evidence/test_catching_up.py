@@ -75,13 +75,52 @@ def test_a_replay_that_stalls_never_shows_a_state_that_has_passed(seed):
     draw = random.Random(seed)
     gap_s, speed, stall_s = draw.choice([1, 5, 15]), draw.choice([3, 7]), draw.randint(10, 50)
     arrivals = [
-        (arrival_s + stall_s * (dated_s > 230), dated_s, value)
+        (
+            max(arrival_s, 270 + (dated_s - 170) / speed + stall_s) if dated_s > 230 else arrival_s,
+            dated_s,
+            value,
+        )
         for arrival_s, dated_s, value in replayed(
             lambda at_s: 50 * (190 <= at_s < 240), gap_s, 170, 270, speed
         )
     ]
     states = [stage.state() for _, stage in play(arrivals, 500)]
     assert "firing" not in states and states[-1] == "clear"
+
+
+@pytest.mark.parametrize("speed", [1, 1.05])
+@pytest.mark.parametrize("usual_lag_s", [0, 20])
+@pytest.mark.parametrize(("cut_for_s", "oldest_s"), [(80, 100), (200, 200)])
+def test_a_sender_that_has_fallen_behind_waits_however_slowly_it_replays(
+    speed, usual_lag_s, cut_for_s, oldest_s
+):
+    """The fault lasts from 300 s to 330 s. The longer outage outlasts the series' row."""
+    arrivals = [(dated_s + usual_lag_s, dated_s, 0) for dated_s in range(0, 100, 5)]
+    arrivals += [
+        (100 + cut_for_s + (dated_s - oldest_s) / speed, dated_s, 50 * (300 <= dated_s < 330))
+        for dated_s in range(oldest_s, 600, 5)
+    ]
+    seen = [
+        (stage.state(), bool(behind(stage.observations.tables, stage.time)))
+        for _, stage in play(arrivals, 480)
+    ]
+    assert "firing" not in dict(seen) and ("unknown", True) in seen
+
+
+@pytest.mark.parametrize("usual_lag_s", [0, 20, 45])
+def test_a_sender_is_acted_on_as_soon_as_it_is_back_at_its_usual_lag(usual_lag_s):
+    arrivals = [(dated_s + usual_lag_s, dated_s, 0) for dated_s in range(100)]
+    arrivals += [
+        (max(dated_s, 160 + (dated_s - 100) / 2) + usual_lag_s, dated_s, 50) for dated_s in range(100, 300)
+    ]
+    firing = [second - usual_lag_s for second, stage in play(arrivals, 300) if stage.state() == "firing"]
+    assert firing == list(range(205, 300 - usual_lag_s))
+
+
+def test_a_person_is_told_of_a_recovery_whose_sender_stays_behind():
+    arrivals = [(dated_s + 40 * (dated_s >= 20), dated_s, 50 * (dated_s < 20)) for dated_s in range(200)]
+    stage = list(play(arrivals, 130))[-1][1]
+    assert stage.state() == "unknown" and behind(stage.observations.tables, stage.time)
 
 
 def test_a_person_is_told_of_a_fault_whose_replay_never_goes_on():

@@ -55,8 +55,8 @@ def test_a_fact_is_what_the_log_says_without_the_retracted_events_or_else_in_dou
 @pytest.mark.parametrize(
     ("values", "retracted", "expected"),
     [
-        ([50, 50, 50], (0, 2), "clear"),
-        ([50, 50, 50], (0, 0), "clear"),
+        ([50, 50, 50], (0, 2), "unknown"),
+        ([50, 50, 50], (0, 0), "unknown"),
         ([50, 50, 50, 50], (0, 0), "firing"),
         ([50, 50, 50, 50, 50], (3, 4), "firing"),
         ([50] * 12, (0, 8), "firing"),
@@ -65,7 +65,8 @@ def test_a_fact_is_what_the_log_says_without_the_retracted_events_or_else_in_dou
         ([50, 50, 50, 5, 5, 5, 5, 5], (1, 1), "unknown"),
         ([50] * 6 + [5] * 9, (0, 1), "firing"),
         ([0, 50, 50, 50], (0, 0), "firing"),
-        ([0, 0, 0], (0, 2), "clear"),
+        ([0, 0, 0], (0, 2), "unknown"),
+        ([0] * 6 + [50] * 3, (6, 8), "clear"),
         ([50, 50, 50, 0, 0, 0], (3, 5), "firing"),
         ([50, 50, 50, 0, 0, 0], (0, 2), "clear"),
         ([50, 50, 50] + [0] * 9, (3, 11), "unknown"),

@@ -162,7 +162,8 @@ def test_an_exporter_whose_samples_lag_still_follows_by_their_dates():
     stage = Stage()
     scrape(stage, {BAD: 50}, times=5)
     stage.expire(after_s=150)
-    assert scrape(stage, {GOOD: 0}, times=60, ago_s=100) == "clear"
+    assert scrape(stage, {GOOD: 0}, times=60, ago_s=100) == "unknown"  # It used to be in time.
+    assert scrape(stage, {GOOD: 0}, times=1) == "clear"
 
 
 @pytest.mark.parametrize("seed", range(60))

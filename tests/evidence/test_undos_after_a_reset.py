@@ -82,6 +82,25 @@ def test_a_healthy_series_does_not_speak_for_another_that_was_reset(story):
     assert kinds(story) == ["shed", "unshed"]
 
 
+@pytest.mark.parametrize("bad_after", [0, 2])
+def test_a_series_that_was_reset_and_falls_silent_holds_the_undo_up_and_pages(story, bad_after):
+    def route(name, value, count):
+        subjects = ({"service": "web", "host": host, "labels": {"route": name}} for host in WEB)
+        story.samples("error_rate", value, count, *subjects)
+
+    route("cart", BAD, 3)
+    story.deploy("v2")
+    route("cart", BAD, bad_after)
+    for _ in range(18):
+        story.errors(HEALTHY, count=1)
+        story.wait(10)
+    assert kinds(story) == ["shed"]
+    assert "lost error_rate" in [page.key for page in story.pages]
+    route("cart", HEALTHY, 3)
+    story.wait(5)
+    assert kinds(story) == ["shed", "unshed"]
+
+
 def test_a_person_is_paged_if_no_whole_run_follows_the_deploy(story):
     story.deploy("v2")
     for _ in range(8):

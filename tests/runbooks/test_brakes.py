@@ -99,6 +99,32 @@ def test_values_that_are_too_old_to_count_neither_begin_nor_end_a_silence(silent
     assert list(site.acted()) == acted
 
 
+def beat(site, seconds, **lags_s):
+    """Each host's heartbeat comes every second, so late."""
+    for _ in range(seconds):
+        site.wait(1)
+        site.send([Event(site.time - lag_s, "heat", host=host, value=0) for host, lag_s in lags_s.items()])
+
+
+@pytest.mark.parametrize("usual_lag_s", [0, 50])
+def test_heartbeats_that_were_held_up_for_a_whole_silence_end_none(usual_lag_s):
+    site, others = Site(MUTE + DRAINS + BRAKE), {f"h{at}": usual_lag_s for at in range(1, 6)}
+    beat(site, 30, h0=usual_lag_s, **others)
+    beat(site, 55, **others)
+    beat(site, 20, h0=usual_lag_s + 55, **others)
+    assert list(site.acted()) == ["drain h0"]
+    beat(site, 10, h0=usual_lag_s, **others)
+    assert list(site.acted()) == ["drain h0", "undrain h0"]
+
+
+@pytest.mark.parametrize("lag_s", [60, 200])
+def test_stale_heartbeats_are_no_health_to_a_brake(lag_s):
+    site = Site(MUTE + DRAINS + BRAKE)
+    heat(site, 30, *[0] * 6)
+    beat(site, 60, h1=lag_s, h2=lag_s, h3=lag_s, h4=0, h5=0)
+    assert (site.acted(), blocked(site)) == ({}, {("h0", "storm")})
+
+
 def test_time_in_which_nobody_reported_does_not_count():
     site = Site(MUTE + DRAINS + BRAKE)
     heat(site, 20, *[0] * 6)

@@ -14,9 +14,12 @@ from galewatch.evidence.conditions.labels import TARGETS, TARGETS_DOWN
 from galewatch.ingest import sum_targets
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer, elements_of
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import SeriesReader
 from galewatch.policy.parse import parse_policy
+from tests.ingest.decoding import write_request
 from tests.monitoring import fetch, victoria_metrics
 from tests.programs import eventually
 from tests.runbooks.asking import START, measure, serving, with_dates
@@ -106,6 +109,12 @@ class Story:
 @pytest.fixture(scope="module", params=["prometheus", "victoria"])
 def ask(request, tmp_path_factory):
     history = {series: values for seed in SEEDS for series, values in Story(seed).history()}
+    history['up{job="state",instance="state"}'] = [1] * SCRAPES
+    recorded = [1000] * 15 + [1] * (SCRAPES - 15)
+    history['tenant:cpu:sum{tenant="t",job="rules"}'] = history['unscraped{tenant="t",job="pushed"}'] = (
+        recorded
+    )
+    history['pod:cpu:sum{tenant="t",job="state",instance="state"}'] = recorded
     folder = tmp_path_factory.mktemp(request.param)
     if request.param == "prometheus":
         with serving(folder, history) as ask:
@@ -169,6 +178,40 @@ def test_a_rate_is_no_recovery_while_it_has_only_one_sample_of_a_target_that_is_
     assert "rate(" in story.text and (undone_at(site) is not None) == FATES[fate]
 
 
+@pytest.mark.parametrize(
+    ("text", "is_vouched_for"),
+    [
+        ("tenant:cpu:sum", False),
+        ("sum by (tenant) (tenant:cpu:sum)", False),
+        ("sum by (tenant) (unscraped)", False),
+        ("sum by (tenant) (pod:cpu:sum)", True),
+        ("unscraped", True),
+    ],
+)
+def test_an_undo_waits_for_a_person_if_no_up_can_vouch_for_a_sum(ask, text, is_vouched_for):
+    story = Story(0)
+    story.text = text
+    site = play(ask, story)
+    assert (
+        (undone_at(site) is not None) == is_vouched_for == ("lost cpu" not in {one.key for one in site.pages})
+    )
+
+
+@pytest.mark.parametrize("target", [{}, {"job": "pods", "instance": "10.0.0.1:80"}])
+def test_a_pushed_recording_rule_supports_an_undo_only_if_it_is_one_targets(target):
+    site = Site(
+        (POLICY % ("tenant", "t:cpu:sum", "tenant", "tenant")).replace("query:", "metric:")
+        + "scrape_interval_s: 5"
+    )
+    reader = SeriesReader(site.policy_in_force, Directory())
+    for value in [50] * 6 + [0] * 30:
+        site.wait(5)
+        body = write_request(("t:cpu:sum", {"tenant": "t", **target}, [value]), start=site.time)
+        site.send_rows(decode_remote_write(body, reader, RuleDetector()).rows(site.series, Directory()))
+    assert (undone_at(site) is not None) == bool(target)
+    assert [page.key for page in site.pages] == ([] if target else ["unsettled under throttle"])
+
+
 def test_only_the_targets_that_the_match_setting_chooses_are_named(ask):
     story = Story(len(FATES))
     policy = Site(POLICY % (story.of, story.text, story.of, story.of)).policy_in_force
@@ -187,4 +230,4 @@ def test_the_targets_are_asked_for_only_while_a_value_is_bad(ask):
     query = Query.all_of(Site(POLICY % ("tenant", story.text, "tenant", "tenant")).policy_in_force)["cpu"]
     for scrape, is_bad in (story.ends - 1, True), (story.ends, False):
         questions = query.questions_of_origin(ask(with_dates(query), START + 15 * scrape + 1))
-        assert [TARGETS in question for question in questions] == [True] * is_bad
+        assert [TARGETS in question for question in questions] == [True, False] * is_bad

@@ -150,6 +150,7 @@ class Observations(Readings):
         is_surveyed, self._has_late_view = is_surveyed or self._has_late_view, False
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
+        self.rosters.call_roll(self.tables, self.time)
         changed.update(self.tables.expire(self.time, position))
         for name, table in self.tables.of_silence.items() if is_surveyed else ():
             since = self._surveyor.silent_since(name, self.tables, self.time)
@@ -333,6 +334,7 @@ class Observations(Readings):
     def retract(self, retraction: Retraction, position: int) -> None:
         """Applies the retraction that the log holds at `position`."""
         for series in self.own_series(retraction.series):
+            self.rosters.retract(series, retraction)
             if its := self.facts.get(series):
                 left = tuple(one.without(retraction.first, retraction.last) for one in its)
                 self.set_facts(series, left, position)
@@ -364,6 +366,7 @@ class Observations(Readings):
             self.changed[old.series[signal]] = 0
             self.clusters.forget(old.series[signal].tolist())
         queried = {name for name, one in world.policy.signals.items() if one.query}
+        self.rosters.follow_policy(old, world)
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
         self.answers = {
             entry: answered for entry, answered in self.answers.items() if split_entry(entry)[0] in queried
@@ -433,6 +436,7 @@ class Observations(Readings):
         for series in sampled:
             self.changed[series] = 0
             self.labels.pop(series, None)
+            self.rosters.pop(series, None)
         for signal in self._stated_signals.get(of, ()):
             self.clusters.forget(stated := list(map(self.world.series[signal].item, slots)))
             for series in stated:
@@ -448,6 +452,7 @@ class Observations(Readings):
             facts=self.facts.copy(),
             labels=self._changes.labels.copy(),
             clusters=self.clusters.marks.copy(),
+            rosters=dict(self.rosters),
             moves=histories.ledgers.calm.copy(),
             time=self.time,
             answers=self.answers,
@@ -479,6 +484,7 @@ class Observations(Readings):
                 self._book.keep(series, its)
             self._changes.labels.update(self._owned(saved.labels))
             self.clusters.marks.update(self._owned(saved.clusters))
+            self.rosters.update(self._owned(saved.rosters))
             for series, history in self._owned(saved.notices):
                 self.histories.by_series.put_away(series, history)
             for series, ledger in self._owned(saved.ledgers):
@@ -514,5 +520,6 @@ class Observations(Readings):
         for one in series.tolist():
             self.facts.pop(one, None)
             self._changes.labels.pop(one, None)
+            self.rosters.pop(one, None)
             self.histories.forget(one)
         self._count_afresh()

@@ -14,6 +14,7 @@ import msgspec
 
 from galewatch.evidence import clusters
 from galewatch.evidence.causes import Excuse
+from galewatch.evidence.conditions.conditions import is_a_pushed_sum
 from galewatch.evidence.conditions.labels import hides_a_variant
 from galewatch.evidence.deploys.census import Census, InstanceState
 from galewatch.evidence.deploys.judging.look_back import error_dates
@@ -27,6 +28,7 @@ from galewatch.evidence.deploys.releases import (
     latest_coming,
     without_echoes,
 )
+from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.observations import Observations
 from galewatch.policy.items import (
     WHOLE,
@@ -163,9 +165,12 @@ class Premises:
         return not census.was_heard(series) or observations.recovery_is_unproven(series, self.time, condition)
 
     def _lacks_a_run(self, census: Census, instance: InstanceState) -> bool:
-        """Whether a deploy may be all that makes the instance clear. A reset leaves no whole run."""
+        """Whether a deploy, or an exporter that is down, may be all that makes the instance clear. A reset
+        leaves no whole run."""
         observations, condition = self.observations, census.premise.condition
         conditions = observations.world.policy.conditions
+        if self.action.target != "host" and self._is_unvouched(instance.series, condition):
+            return True
         if not conditions[condition].reset_by_deploy:
             return False
         own = None if self.variants is None else self.variants[condition]
@@ -180,6 +185,18 @@ class Premises:
             )
             for series, member in observations.members(instance.series, condition)
             if conditions[member].reset_by_deploy
+        )
+
+    def _is_unvouched(self, series: int, condition: str) -> bool:
+        """A pushed sum falls when one of its exporters is down, and names no target whose `up` could tell."""
+        observations, policy = self.observations, self.observations.world.policy
+        return any(
+            origin_of(row.variant) == Origin.RULE and not row.has_target
+            for name in policy.members(condition)
+            if is_a_pushed_sum(policy, policy.conditions[name].signal)
+            for its, member in observations.members(series, condition)
+            if member == name
+            for row in observations.variants(its, member)
         )
 
     def awaits_a_run(self) -> bool:

@@ -20,6 +20,7 @@ from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.deploys.storage.histories import Histories
 from galewatch.evidence.rations import Rations
+from galewatch.evidence.rosters import Rosters
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY
@@ -40,6 +41,7 @@ class Readings:
         self.labels: dict[int, Kept] = {}
         """By series. A variant's are kept until a change makes them needless."""
         self.answers: Answers = {}
+        self.rosters = Rosters()
 
     # Conditions
 
@@ -167,8 +169,10 @@ class Readings:
         return silence.silent_series(self.tables, time)
 
     def lost_firing(self, time: float) -> list[int]:
-        """The series with a variant that fell silent while it was firing, and has no successor."""
-        return silence.lost_firing(self.tables, time)
+        """The series with a variant that fell silent while it was firing, and has no successor.
+        A site's count even if they were clear."""
+        of_sites = self.rosters.lost(time - self.world.policy.unknown_after_s)
+        return sorted({*silence.lost_firing(self.tables, time), *of_sites})
 
     def crowded(self, time: float) -> list[int]:
         """The series whose bad samples can make no run: a label keeps changing, or there is no room."""

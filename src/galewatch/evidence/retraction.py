@@ -3,7 +3,7 @@
 A retracted sample that is still in its buffer loses its value. A state that rests on one which has left the
 buffer stands only if a whole run since the range agrees with it. Otherwise it is unknown, which supports no
 action, until its next run. A variant whose firing is retracted owes no healthy run, and one whose recovery is
-retracted owes it again.
+retracted owes it again. A clear one that is left with no whole healthy run is unknown too.
 
 A rate's or a pattern's value rests on earlier events. So the values of one window after the range go too.
 """
@@ -60,8 +60,17 @@ def retract_from(table: ConditionTable, slot: int, retraction: Retraction, posit
         if table.rule.meter:
             _drop_marks(row, retraction, table.rule.meter)
         else:
+            had_support = _has_support(table, row)
             table.set_debt(row, _retract_from(row, _widened(retraction, row, table.rule.window_s)))
+            if had_support and not _has_support(table, row) and row["base_state"] == CLEAR:
+                row["base_state"], row["base_dated"] = UNKNOWN, row["born"]
     return len(table.refresh(np.array([slot], np.int64), position)) > 0 or table.owing.item(slot) != owing
+
+
+def _has_support(table: ConditionTable, row: np.void) -> bool:
+    """Whether its state is anything more than the clear one in which every series starts."""
+    (now,) = table.machines(np.array([row]))
+    return bool(now["state"] != CLEAR or now["proof_first"] or now["dated"] > -math.inf)
 
 
 def _widened(retraction: Retraction, row: np.void, window_s: float) -> Retraction:

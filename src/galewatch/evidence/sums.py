@@ -7,6 +7,8 @@ value that rests on fewer series, or on another cluster's, is passed over as if 
 
 A tenant's or a service's pods come and go, so its series are not counted. Its bad values name the scrape
 targets that feed them instead, and a good value is passed over while `up` shows one of those to be down.
+If a series that feeds them has no `up` at all, nothing could show that, so an undo must wait for a person.
+A site's series are counted as a host's are, and also while it is well. See `rosters.py`.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -24,6 +26,7 @@ from galewatch.evidence.frames.provenance import COUNTED
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import identity_of
 from galewatch.evidence.readings import Readings
+from galewatch.evidence.rosters import signals_of_sites
 from galewatch.native.layouts import OWES
 
 Key = tuple[int, int]
@@ -35,6 +38,8 @@ SERIES_IN_RANGE = "galewatch_series_in_range"
 """The label that also counts those which have ended, and which the query still reads."""
 ANY_TARGET = "*"
 """It stands for a list of targets that would be too long."""
+NO_UP = "?"
+"""It stands, among the targets, for the series that match no `up`."""
 BASIS_LABELS = frozenset([LIVE_SERIES, SERIES_IN_RANGE, HIDDEN_CLUSTER, TARGETS, TARGETS_DOWN])
 """They say what an element rests on, and are no part of its identity."""
 _SERIES_LATELY = "galewatch_series_lately"
@@ -48,8 +53,17 @@ def rows_to_pass_over(
     if samples.kinships is None:
         return
     counted, unfolded = rows.start + np.flatnonzero(samples.kinships[rows] & COUNTED), set[tuple[int, Key]]()
+    world = observations.world
+    of_sites = {
+        one
+        for signal in signals_of_sites(world)
+        for one in np.intersect1d(world.series[signal], samples.series[counted]).tolist()
+    }
     for row, series in zip(counted.tolist(), samples.series[counted].tolist(), strict=True):
         key = _key_at(samples, row)
+        if series in of_sites and (count := _count_in(samples.labels_at(row), LIVE_SERIES)):
+            ts, position = samples.ts.item(row), samples.positions.item(row)
+            observations.rosters.count(series, key[0], count, ts, position, world.policy.unknown_after_s)
         if (
             series,
             key,
@@ -86,7 +100,7 @@ def _lacks_bad_series(labels: Mapping[str, str], while_bad: Mapping[str, str]) -
 def _awaited_targets(labels: Mapping[str, str], while_bad: Mapping[str, str]) -> set[str]:
     """Returns those of the targets that fed the bad values which may be down at this value."""
     fed, down = set(while_bad.get(TARGETS, "").split()), set(labels.get(TARGETS_DOWN, "").split())
-    return fed if ANY_TARGET in down or (down and ANY_TARGET in fed) else fed & down
+    return fed if ANY_TARGET in down or (down and ANY_TARGET in fed) else fed & {*down, NO_UP}
 
 
 def _after_bad_value(kept: dict[str, str], labels: Mapping[str, str]) -> dict[str, str]:

@@ -57,7 +57,7 @@ class SilenceNews(msgspec.Struct, frozen=True):
 class SiteHealth(NamedTuple):
     """How a condition stands at one site."""
 
-    state: Literal["clear", "firing", "unknown"]
+    state: Literal["clear", "firing", "unknown", "partly silent"]
     healthy_from: float = -math.inf
     """If the newest samples of each of its series are a whole healthy run: the oldest of their dates."""
 

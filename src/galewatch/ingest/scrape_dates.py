@@ -37,8 +37,9 @@ import promql_parser as ast
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.clusters import CLUSTER_LABELS, HIDDEN_CLUSTER, SEVERAL, THE_MATCHED, cluster_of
+from galewatch.evidence.conditions.conditions import signals_awaited_by_undos
 from galewatch.evidence.conditions.labels import TARGETS, TARGETS_DOWN
-from galewatch.evidence.sums import BASIS_LABELS, LIVE_SERIES, SERIES_IN_RANGE
+from galewatch.evidence.sums import BASIS_LABELS, LIVE_SERIES, NO_UP, SERIES_IN_RANGE
 from galewatch.ingest import sum_targets
 from galewatch.ingest.site_match import Match, names_cluster
 from galewatch.matchers import compiled
@@ -50,7 +51,7 @@ from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
 WHAT_TIME = f'label_replace(vector(time()),"{TAG}","{NOW}","","")'
-CLUSTERS, FROM, STAMP, EARLIEST = "clusters", "from", "stamp", "earliest"
+CLUSTERS, FROM, STAMP, EARLIEST, UNVOUCHED = "clusters", "from", "stamp", "earliest", "unvouched"
 CLUSTERS_MAX = 16
 """If a query's series come from more, it is not asked which of them lie under each element."""
 _DOTTED = "galewatch_dotted"
@@ -114,6 +115,9 @@ class Query(NamedTuple):
     match: Match = ()
     fires_over_pods: frozenset[Threshold] = frozenset()
     """The thresholds that a bad value meets. It is empty unless the signal is a tenant's or a service's."""
+    needs_ups: bool = False
+    """An undo rests on such a signal, so an `up` must vouch for each series that is summed."""
+    is_of_site: bool = False
 
     @classmethod
     def all_of(cls, policy: Policy, match: Match = ()) -> "dict[str, Query]":
@@ -125,6 +129,8 @@ class Query(NamedTuple):
                 fires[condition.signal].add(rule.fires)
         timing = policy.unknown_after_s, policy.scrape_interval_s
         host_labels = frozenset(spelt([*policy.labels.host, *policy.labels.node, *policy.labels.address]))
+        of_pods = {name for name, signal in policy.signals.items() if signal.about in ("tenant", "service")}
+        undone = of_pods & signals_awaited_by_undos(policy)
         return {
             name: cls(
                 signal.query,
@@ -133,7 +139,9 @@ class Query(NamedTuple):
                 frozenset(thresholds[name]),
                 host_labels if (signal.of, signal.role) == ("host", "sample") else frozenset(),
                 match,
-                frozenset(fires[name] if signal.of in ("tenant", "service") else ()),
+                frozenset(fires[name] if name in of_pods else ()),
+                name in undone,
+                signal.is_of_site,
             )
             for name, signal in policy.signals.items()
             if signal.query
@@ -269,8 +277,9 @@ class Query(NamedTuple):
                 yield f"overdue {end}", source.carried(end, f"{_last_dates(source)}<={due}")
 
     def _counts_of(self, source: Input) -> Iterator[tuple[str, str]]:
-        """Asks how many of a selector's series lie under each of a host's elements."""
-        if source.reads != "value" or not source.is_summed or source.grouping.by(self.host_labels) == NONE:
+        """Asks how many of a selector's series lie under each of a host's or a site's elements."""
+        is_own = self.is_of_site or source.grouping.by(self.host_labels) != NONE
+        if source.reads != "value" or not source.is_summed or not is_own:
             return
         if source in outline_of(self.own_text).needs.required():
             yield LIVE_SERIES, source.carried("sum", f"{_timestamps(source)}>bool time()-{self.awaited_s}")
@@ -278,12 +287,13 @@ class Query(NamedTuple):
             yield SERIES_IN_RANGE, source.carried("sum", read)
 
     def _summed_over_pods(self) -> list[tuple[int, Input]]:
-        """Returns the numbered selectors under a tenant's or a service's sums, but for yardsticks."""
+        """Returns the numbered selectors under a tenant's or a service's sums, but for yardsticks.
+        A recording rule may be a sum itself."""
         inputs = outline_of(self.own_text).inputs or () if self.fires_over_pods else ()
         return [
             (number, source)
             for number, source in enumerate(inputs)
-            if source.reads == "value" and source.is_summed
+            if source.reads == "value" and (source.is_summed or (self.needs_ups and _is_a_rule(source)))
             if source.grouping != NONE and source.offset_s < BASELINE_S
         ]
 
@@ -307,6 +317,11 @@ class Query(NamedTuple):
                 # A target's stale markers may be stored before its `up`, so ended series still count here.
                 lately = source._replace(range_s=max(source.range_s, self.awaited_s))
                 parts[f"{TARGETS} {number}"] = sum_targets.which_feed(source, _series_of(lately))
+                if self.needs_ups:
+                    ups = _series_of(lately._replace(selector=self._own_up))
+                    parts[f"{UNVOUCHED} {number}"] = sum_targets.which_lack_an_up(
+                        source, _series_of(lately), ups
+                    )
         for place, (label, name) in enumerate(clusters) if 1 < len(clusters) <= CLUSTERS_MAX else ():
             for number, source in self._dropping([label]):
                 within = source._replace(selector=limited(source.selector, [(label, "=", name)]) or "")
@@ -341,7 +356,10 @@ class Query(NamedTuple):
                 own.append(Measurement(labels, value, asked_at, span_s))
         measured = self._dated(own, dates, asked_at) if outline.inputs and dates else own
         origins = _Origins(outline.inputs or (), self._hidden_clusters(elements), dates)
-        counts, is_matched = _Counts(outline.inputs or (), self.host_labels, dates), names_cluster(self.match)
+        counts, is_matched = (
+            _Counts(outline.inputs or (), None if self.is_of_site else self.host_labels, dates),
+            names_cluster(self.match),
+        )
         for measurement in measured:
             labels = measurement.labels
             cluster = THE_MATCHED if is_matched and not cluster_of(labels) else origins.of(labels)
@@ -361,9 +379,14 @@ class Query(NamedTuple):
         answers = [(source, dates[f"{TARGETS} {number}"]) for number, source in self._summed_over_pods()]
         bad = [measurement for measurement in measured if self._is_bad(measurement.value)] if answers else []
         feeders = sum_targets.Feeders(answers)
+        unvouched = [
+            (one.grouping, dates[f"{UNVOUCHED} {number}"]) for number, one in self._summed_over_pods()
+        ]
         for measurement in bad:
             own = {name: text for name, text in measurement.labels.items() if name not in BASIS_LABELS}
             measurement.labels[TARGETS] = sum_targets.as_label(feeders.of(own), len(bad))
+            if any(grouping.of(own) in found for grouping, found in unvouched):
+                measurement.labels[TARGETS] = NO_UP
 
     def _dated(self, own: list[Measurement], dates: _Dates, asked_at: float) -> list[Measurement]:
         answered_as_of = max(dates[NOW].values(), default=asked_at)
@@ -399,7 +422,8 @@ class _Counts:
     """Says how many of its host's own series lie under each element of one answer. A yardstick such as the
     fleet's average does not count, since other hosts may leave that."""
 
-    def __init__(self, inputs: Sequence[Input], host_labels: frozenset[str], dates: _Dates) -> None:
+    def __init__(self, inputs: Sequence[Input], host_labels: frozenset[str] | None, dates: _Dates) -> None:
+        """With no `host_labels` the elements are a site's, and all series are their own."""
         self._host_labels = host_labels
         self._found = [
             (source.grouping, live, dates[f"{SERIES_IN_RANGE} {number}"])
@@ -411,7 +435,8 @@ class _Counts:
         counts = [
             (live.get(key, 0.0), in_range.get(key, 0.0))
             for grouping, live, in_range in self._found
-            if not self._host_labels.isdisjoint(dict(key := grouping.of(labels)))
+            for key in [grouping.of(labels)]
+            if self._host_labels is None or not self._host_labels.isdisjoint(dict(key))
         ]
         totals = [f"{sum(numbers):.0f}" for numbers in zip(*counts, strict=True)]
         return dict(zip((LIVE_SERIES, SERIES_IN_RANGE), totals, strict=False))
@@ -431,7 +456,7 @@ class _Dating:
         self._is_held = all(one.reads in ("held", "nothing") for one in inputs)
         self._has_live = query.asks_of_live_series(dates, answered_as_of)
         # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
-        has_rule = any(":" in one.selector.partition("{")[0] for one in inputs if one.is_selector)
+        has_rule = any(map(_is_a_rule, inputs))
         self._least_s = 0.9 * query.scrape_s if has_rule and query.scrape_s else 0.0
         # That a series is still missing is news once every target has been scraped again.
         self._round_s = query.scrape_s or max(0.0, min([query.assumed_scrape_s, *dates[ROUND].values()]))
@@ -494,6 +519,10 @@ class _Dating:
             it.ts, it.span_s = max(overdue), max(max(overdue) - min(overdue), self._least_s)
         else:
             it.span_s += self._outline.look_back_s + LINGERS_S
+
+
+def _is_a_rule(one: Input) -> bool:
+    return one.is_selector and ":" in one.selector.partition("{")[0]
 
 
 def _offset(one: Input) -> str:

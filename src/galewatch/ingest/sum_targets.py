@@ -42,6 +42,11 @@ def which_feed(source: Input, series: str) -> str:
     return widened.carried("max", _with_target(series))
 
 
+def which_lack_an_up(source: Input, series: str, ups: str) -> str:
+    """Returns PromQL with each element that one of these series feeds, if that series' target has no `up`."""
+    return source.carried("max", f"{series} unless on(job,instance){ups}")
+
+
 def _with_target(series: str) -> str:
     return f'label_join({series},"{_TARGET}"," ","job","instance")'
 

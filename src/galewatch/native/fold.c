@@ -149,7 +149,7 @@ static uint32_t *least_wanted(struct table *t, int64_t slot) {
 static void count_stranger(struct table *t, struct series *series, double time) {
     if (!series->strangers || series->strangers_to + t->rule.unknown_after_s < time)
         series->strangers = 0, series->strangers_from = time;
-    series->strangers += series->strangers < UINT32_MAX, series->strangers_to = time;
+    series->strangers += series->strangers < UINT16_MAX, series->strangers_to = time;
 }
 
 // Whether a row was silent only because its samples lag: by their own dates, this one follows in time.
@@ -339,26 +339,28 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 
 // Senders that are catching up
 
-// Takes the lag of a row's newest sample. A sender that replays a backlog gains on the log's clock, and one that is
-// merely late does not. So each gain, and each fall behind, makes it wait until its next sample is overdue.
-// A gain in mid-wait proves a replay. Time alone then ends no wait, since the replay may only have stalled.
+// Takes the lag of a row's newest sample. A sender that has fallen far behind its usual lag may be replaying a backlog,
+// at any speed, so it waits until it is back there. One with no usual lag yet waits until its next sample is overdue,
+// and again after each gain or fall. A gain in mid-wait proves a replay, which may only have stalled if time passes.
 static void follow_lag(const struct table *t, struct row *row, const struct sample *s) {
     struct lag *lag = &row->base.lag;
     const double late_s = t->rule.late_s, lag_s = smaller(s->time - s->ts, UINT16_MAX);
-    if (lag_s <= late_s) {
-        // A lag that wavers around the limit must not begin a wait each time that it passes it.
-        *lag = (struct lag){.least_s = lag->least_s && !lag->is_gaining ? lag_s : 0};
-        return;
-    }
+    // A lag that wavers around the limit must not begin a wait each time that it passes it.
+    if (lag_s <= late_s) *lag = (struct lag){.least_s = lag->least_s && !lag->is_gaining ? lag_s : 0};
+    if (has_lost_its_pace(lag) && lag->least_s >= late_s && lag_s <= lag->least_s + late_s) *lag = (struct lag){.least_s = lag->least_s};
+    if (lag_s <= late_s || has_lost_its_pace(lag)) return;
+    const double gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
+    const int usual_s = gap_s < INFINITY ? lag->least_s : series_of(t, row->slot)->usual_lag - 1;
+    const bool was_waiting = s->time <= end_of_wait(lag), has_fallen_far = !was_waiting && usual_s >= 0 && lag_s > usual_s + 2 * late_s;
+    if (has_fallen_far) *lag = (struct lag){.behind_until = s->time, .is_gaining = true, .least_s = larger(usual_s, 1)};
+    if (has_fallen_far) return;
     // A sender that is late and sends in batches wavers, so only a large loss is a new fall.
     const double waver_s = lag->least_s >= late_s && !lag->is_gaining ? 2 * late_s : late_s;
     const bool falls = !lag->least_s || lag_s > lag->least_s + waver_s, gains = lag_s < lag->least_s - 1;
     if (!falls && !gains && !(lag->is_gaining && s->time > lag->behind_until)) return;
-    const bool was_waiting = s->time <= end_of_wait(lag);
-    const double since = was_waiting ? start_of_wait(lag) : s->time;
+    const double since = was_waiting ? lag->behind_until - lag->behind_for_s : s->time;
     const double fell = was_waiting && !falls ? lag->behind_until - lag->fallen_for_s : s->time;
     const bool is_gaining = gains && s->time >= fell + 1;  // The samples of one batch prove nothing.
-    const double gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
     const double next_s = gap_s < INFINITY ? gap_s : interval_of(&t->rule, s->variant, discovered_of(s));
     const uint32_t until = s->time + (is_gaining ? late_s : larger(late_s, next_s));
     const uint16_t least_s = falls || gains ? lag_s : lag->least_s;
@@ -686,7 +688,7 @@ HOT bool take_routine(struct table *t, struct row *restrict row, const struct sa
     const int leads = leads_to(t, row, s->value);
     const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
-    if (t->rule.out_of && row->run) return false;  // Its bad samples go on counting.
+    if ((t->rule.out_of && row->run) || (row->flags & (OWES | FIRES)) == OWES) return false;  // A count or a debt may change.
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
     if (brings_a_target(t, row, s)) return false;
     if (ts[0] == -INFINITY && !is_calm_from_the_start(t, row, s)) return false;
@@ -789,13 +791,16 @@ __attribute__((noinline)) static int take_answer(struct table *t, int64_t slot, 
 // Silence
 
 // Files a value in a table that reads silence: as a healthy sample of its whole subject, dated at its arrival.
-// One that is too old to count may be a dead subject's backlog, or come from a slow clock, so it leads neither way.
+// One that is held up for a whole silence may be a dead subject's backlog, or have a slow clock, so it leads neither way.
 __attribute__((noinline)) static int take_sign_of_life(struct table *t, int64_t slot, const struct sample *s, int mark) {
+    struct row *row = row_at(t, t->first[slot]);
+    const double lag_s = s->time - s->ts, silent_for_s = t->rule.silent_for_s;
     if (mark || isnan(s->value)) return END;
-    const double value = s->time - s->ts > t->rule.late_s ? t->rule.fires : 0;
+    if (row && row->state == CLEAR && (!row->until || lag_s < row->until)) row->until = larger(lag_s, ROUNDING_S);
+    const double value = lag_s > t->rule.late_s || (row && lag_s > row->until + silent_for_s) ? t->rule.fires : 0;
+    if (value && row && !row->value[DEPTH - 1] && s->time < row->heard + silent_for_s / 2) return END;  // Another series is in time.
     const struct sample sign = {.position = s->position, .stamp = s->stamp, .sent_ts = s->time, .ts = s->time, .time = s->time, .value = value};
-    struct row *row = find(t, slot, &sign);
-    if (row && row->heard <= t->quiet_since) stir(t, slot);
+    if (row && (row->heard <= t->quiet_since || value != row->value[DEPTH - 1])) stir(t, slot);
     return row && take_routine(t, row, &sign) ? END : take(t, slot, row, sign, 0);
 }
 

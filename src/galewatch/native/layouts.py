@@ -11,7 +11,9 @@ Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
 FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, HEIR, BY_HOST = 1, 2, 4, 8, 32, 256, 512, 1024
-NAMED = 16384
+BEHIND, NAMED = 4096, 16384
+LOST_ITS_PACE = 128
+"""A machine's `fall` while it `has_lost_its_pace`."""
 ALWAYS, BY_UP, NEVER = range(3)
 """When a debt may pass to another address."""
 NO_METER, RATE, PATTERN = range(3)
@@ -39,7 +41,8 @@ OF_THE_SENDER = {"discovered_s", "behind_until", "behind_for_s", "fall", "least_
 
 SERIES = _record(
     heard="<f8", sampled="<f8", recovered="<i8", replaced="<f8", overflowed="<f8",
-    strangers_from="<f8", strangers_to="<f8", strangers="<u4", older_spares="<u2", reset_spares="<u2",
+    strangers_from="<f8", strangers_to="<f8", strangers="<u2", usual_lag="<u2",
+    older_spares="<u2", reset_spares="<u2",
     older_ts="<f8", older_position="<i8", reset_ts="<f8", reset_position="<i8",
     parting=("<u8", _STRETCH_WORDS),
 )  # fmt: skip

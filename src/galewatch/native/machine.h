@@ -49,7 +49,7 @@ struct rule {
     double silent_for_s;  // If not 0, it reads silence. See evidence/conditions/arrivals.py.
     int64_t samples, clears_samples;  // How many samples a run must have.
     int64_t out_of;  // If not 0, it fires when `samples` of the last so many are bad.
-    int64_t is_reset_by_deploy;
+    int64_t is_reset_by_deploy, debts_outlast_resets;
     int64_t exporters_move;  // Whether a variant may take the place of an ended one of its family.
     int64_t debts_move;  // When it may do so with one that owes a healthy run.
     int64_t meter, marks;  // What a meter's table measures, and how many marks each of its rows keeps.
@@ -62,12 +62,13 @@ struct rule {
 struct lag {
     uint32_t behind_until;  // The log time until which its sender counts as catching up.
     uint8_t behind_for_s;  // How long before that it began to.
-    uint8_t fallen_for_s : 7;  // How long before that it last fell behind.
+    uint8_t fallen_for_s : 7;  // How long before that it last fell behind. See `has_lost_its_pace` for 0.
     uint8_t is_gaining : 1;  // It has gained since then, so it counts as catching up until a sample shows otherwise.
     uint16_t least_s;  // The least lag since it fell behind, or that of its last sample if that came in time.
 };
 
-static inline double start_of_wait(const struct lag *lag) { return lag->behind_until - lag->behind_for_s; }
+// Whether it has fallen behind its usual lag, which is then `least_s`. Only a return to that ends this wait.
+static inline bool has_lost_its_pace(const struct lag *lag) { return lag->is_gaining && !lag->fallen_for_s; }
 
 static inline double end_of_wait(const struct lag *lag) {
     return lag->is_gaining ? INFINITY : lag->behind_until ? (double)lag->behind_until : -INFINITY;

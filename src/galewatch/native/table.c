@@ -197,21 +197,8 @@ int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, do
     return count;
 }
 
-// For each series: whether only rows that are behind fire, and one has been for so long.
-int64_t read_behind(const struct table *t, const int64_t *slots, int64_t count, double time, double for_s, int64_t *out) {
-    for (int64_t at = 0; at < count; at++) {
-        out[at] = false;
-        FOR_ROWS(row, t, slots[at])
-            if (row->flags & FIRES && time <= silent_after(t, row))
-                out[at] |= is_behind(row, time) && time > start_of_wait(&row->base.lag) + for_s;
-        const struct question q = ask(t, slots[at], time);
-        out[at] = out[at] && combine(t, &q, ALL_THAT_COUNT).state != FIRING;
-    }
-    return count;
-}
-
 // For each series: 0 if it has never reported, 1 if it is healthy, and otherwise 2. It is healthy if it is clear,
-// no variant's newest sample is bad, and all were heard after `quiet_since`.
+// no variant's newest sample is bad or a heartbeat that came too late, and all were heard after `quiet_since`.
 int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
         const struct question q = ask(t, slots[at], time);
@@ -219,7 +206,8 @@ int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, 
         out[at] = now.state != CLEAR ? 2 : now.heard > -INFINITY;
         FOR_ROWS(row, t, slots[at]) {
             if (silent_after(t, row) < time || row->flags & ENDED) continue;
-            if (row->heard <= t->quiet_since || leads_to(t, row, row->value[DEPTH - 1]) == FIRING) out[at] = 2;
+            const double newest = row->value[DEPTH - 1];
+            if (row->heard <= t->quiet_since || (t->rule.silent_for_s ? newest > 0 : leads_to(t, row, newest) == FIRING)) out[at] = 2;
         }
     }
     return count;
@@ -247,10 +235,7 @@ int64_t read_dates(const struct table *t, const int64_t *slots, int64_t count, c
     return count;
 }
 
-int64_t read_next_change(const struct table *t, int64_t slot, double time, double *out) {
-    *out = next_change(t, slot, time);
-    return 1;
-}
+void read_next_change(const struct table *t, int64_t slot, double time, double *out) { *out = next_change(t, slot, time); }
 
 // Copies the rows of some series, one chain after another. With a null `out` it only counts them.
 int64_t copy_rows(const struct table *t, const int64_t *slots, int64_t count, char *out) {

@@ -10,7 +10,7 @@
 // Invariants:
 // - A reading depends only on the rows and on the time that is asked for. No result depends on a row's number.
 // - A row that has fired `OWES` a healthy run. Until its machine is clear, or a successor has shown that run, it
-//   is not forgotten, and its series is not clear. Only a deploy, a retraction or a pod's end lets it off.
+//   is not forgotten, and its series is not clear. Only a retraction, a pod's end or a deploy may let it off.
 // - Whatever changes a reading at `table.time` is reported, by the fold or by the next `expire`.
 
 #pragma once
@@ -60,7 +60,7 @@ struct row {
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
                          // A POOLED row of plain events has in `ended` the LABELS that alone may take it, or 0.
                          // Any other that owes and has not ENDED has there when a successor was last heard.
-    double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
+    double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`. Or a heartbeat's least lag.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
                         // Once `is_put_right` has begun a wait: minus the log time at which it last did.
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.
@@ -88,7 +88,7 @@ struct series {
     double replaced;  // The newest `ts` among the variants whose place another has taken. A meter's: see `is_too_low_to_tell`.
     double overflowed;  // The log time at which a variant last found no room.
     double strangers_from, strangers_to;  // Bad samples that were each the first of a variant, and its last.
-    uint32_t strangers;
+    uint16_t strangers, usual_lag;  // The second is 1 more than the seconds that `keep_usual_lag` kept, or 0.
     uint16_t spares[2];
     struct moment resets[2];  // Its last two deploys, the newer last.
     struct stretch parting;  // The newest among the rows that have been dropped, alerts aside.
@@ -534,7 +534,8 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     const int state = row->flags & (ENDED | DOUBTED) || is_unjudged ? UNKNOWN : now.state;
     const int fires = (now.state == FIRING) - !!(row->flags & FIRES);
     if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
-    const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
+    const bool is_unproven = now.state == CLEAR ? now.lag.is_gaining || (t->rule.debts_outlast_resets && now.dated == -INFINITY) : now.state == UNKNOWN;
+    const int owes = is_unproven ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
     if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
     if (!(row->flags & OWES)) row->flags &= ~(t->names_all ? HEIR : HEIR | NAMED);
     if (owes > 0) row->flags &= ~POOLED;  // A debt from after the upgrade is its own variant's.
@@ -554,8 +555,16 @@ static inline void empty_buffer(const struct table *t, struct row *row) {
     for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
 }
 
+// An outage may outlast a row, and its backlog must still be told from a sender that was always late.
+static inline void keep_usual_lag(struct table *t, const struct row *row) {
+    const struct lag *lag = &row->base.lag;
+    const bool is_known = BUFFER_TS(t, row)[DEPTH - 1] > 0 && ORIGIN(row->variant) != ALERT && (!lag->is_gaining || has_lost_its_pace(lag));
+    if (is_known) series_to_write(t, row->slot)->usual_lag = smaller(lag->least_s + 1, UINT16_MAX);
+}
+
 // Empties a row, which keeps its variant and what it owes. Its first sample will be dated `ts`.
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
+    keep_usual_lag(t, row);
     const struct series *series = series_of(t, row->slot);
     if (row->heard)  // It is not new.
         for (int place = 0; place < DEPTH; place++) trace_place(&row->base, trace_of(t, row), t, row, place);
@@ -604,7 +613,7 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     struct row *row = row_at(t, number);
     const uint32_t slot = row->slot;
     struct series *series = series_to_write(t, slot);
-    series->heard = larger(series->heard, row->heard);
+    series->heard = larger(series->heard, row->heard), keep_usual_lag(t, row);
     if (ORIGIN(row->variant) != ALERT) series->sampled = larger(series->sampled, row->heard);
     struct stretch trace[STRETCHES];
     whole_trace(t, row, trace);

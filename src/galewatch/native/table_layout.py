@@ -32,6 +32,7 @@ class Rule(NamedTuple):
     clears_samples: int = 1
     out_of: int = 0
     is_reset_by_deploy: bool = False
+    debts_outlast_resets: bool = False
     exporters_move: bool = False
     debts_move: int = ALWAYS
     meter: int = NO_METER

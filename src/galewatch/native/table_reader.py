@@ -36,7 +36,6 @@ _read_sampled = of_slots("read_sampled", c_double, c_double, c_void_p)
 _read_hearing = of_slots("read_hearing", c_double, c_double, c_void_p)
 _list_occupied = of_table("list_occupied", c_void_p)
 _read_lost = of_slots("read_lost", c_double, c_void_p)
-_read_behind = of_slots("read_behind", c_double, c_double, c_void_p)
 _read_near = of_slots("read_near", c_int64, c_int64, c_void_p)
 _read_dates = of_slots("read_dates", c_void_p, c_double, c_void_p)
 _copy_rows = of_slots("copy_rows", c_void_p)
@@ -115,11 +114,6 @@ class TableReader(TableMemory):
         if self.has_scrapes:
             slots = np.union1d(slots, rows["slot"][rows["scrapes_failed_to"] > 0])
         return slots.compress(self._column(_read_lost, slots, np.int64, time))
-
-    def behind(self, time: float, for_s: float) -> Integers:
-        """The slots that would fire, if their senders had not been catching up for so long."""
-        slots = np.flatnonzero(self.firing)
-        return slots.compress(self._column(_read_behind, slots, np.int64, time, for_s))
 
     @property
     def stirring_rows(self) -> Records:

@@ -4,7 +4,8 @@ Each site has its own, or the other sites' heartbeats would make one site's outa
 
 Such a condition has an ordinary table with one row for each subject. Every value is filed there as a healthy
 sample, dated at its arrival. After each survey, a row that has been quiet for too long is given a bad one.
-A value over `unknown_after_s` old is filed between the thresholds: it puts a silence off, and ends none.
+A value is *stale* if it is over `unknown_after_s` old, or a whole silence later than is usual for its
+subject. It is filed between the thresholds: it puts a silence off, ends none, and is no health to a brake.
 """
 
 import math

@@ -112,7 +112,32 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
     if condition and condition.silent_for_s:  # See `arrivals.py`. Its rows never fall silent themselves.
         rule = Rule(1.0, 0.5, -1.0, -0.5, late_s=policy.unknown_after_s, clears_samples=condition.samples)
         return (rule._replace(silent_for_s=condition.silent_for_s),)
-    return tuple(_rule_for(one, rule) for one in condition.alternatives()) if condition else (rule,)
+    if not condition:
+        return (rule,)
+    if condition.reset_by_deploy:  # A deploy is no recovery, so an undo must not outwait what it has cleared.
+        awaited = [policy.conditions[name] for name in awaited_by_undos(policy)]
+        rule = rule._replace(debts_outlast_resets=condition in awaited)
+    return tuple(_rule_for(one, rule) for one in condition.alternatives())
+
+
+def awaited_by_undos(policy: Policy) -> set[str]:
+    """The conditions that some undo needs to be clear. Those with `any` are given by their members."""
+    premises = (premise for action in policy.actions.values() if action.undoes for premise in action.when)
+    return {name for one in premises if one.state == "clear" for name in policy.members(one.condition)}
+
+
+def signals_awaited_by_undos(policy: Policy) -> set[str]:
+    return {policy.conditions[name].signal for name in awaited_by_undos(policy)}
+
+
+def is_a_pushed_sum(policy: Policy, signal: str) -> bool:
+    """Whether a tenant's or a service's samples come from a recording rule, which may add up targets."""
+    declared = policy.signals[signal]
+    metrics = [
+        declared.metric or signal,
+        *(one for one, its in policy.labels.signals.items() if its == signal),
+    ]
+    return declared.about in ("tenant", "service") and not declared.query and ":" in "".join(metrics)
 
 
 def meter_of(policy: Policy, signal: str) -> Rule:

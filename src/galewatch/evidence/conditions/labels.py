@@ -71,7 +71,9 @@ def still_needed(kept: Kept, tables: Iterable[ConditionTable], slot: int, is_ite
         named.update(_keys(rows[rows["flags"] & NAMED != 0]))
         if is_itemised:
             rows = rows[rows["flags"] & OWES != 0]
-            for key, heard, family in zip(_keys(rows), rows["heard"].tolist(), _families(rows), strict=True):
+            for key, heard, family in zip(
+                _keys(rows), rows["heard"].tolist(), families_of(rows), strict=True
+            ):
                 owing[key] = heard, family
     if not is_itemised:
         return tuple(one for one in kept if (one.identity, one.pod) in named)
@@ -92,7 +94,7 @@ def _keys(rows: Records) -> Iterable[tuple[int, int]]:
     return zip(identity_of(rows["variant"]).tolist(), rows["pod"].tolist(), strict=True)
 
 
-def _families(rows: Records) -> list[int]:
+def families_of(rows: Records) -> list[int]:
     pairs = zip(map(family_of, rows["variant"].tolist()), rows["kinship"].tolist(), strict=True)
     return [family << 16 | kinship if family and kinship else 0 for family, kinship in pairs]
 
@@ -106,6 +108,8 @@ class Variant(msgspec.Struct, frozen=True, gc=False):
     """Its family and kinship, which stay the same when its exporter moves. 0 if either is not known."""
     has_ended: bool
     """By a stale marker."""
+    has_target: bool = False
+    """It is known to come from one scrape target."""
 
     @property
     def says_nothing(self) -> bool:
@@ -117,12 +121,13 @@ def variants_of(kept: Kept, table: ConditionTable, slot: int, time: float) -> li
     by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
     rows, readings = table.copy_rows(np.array([slot])), readings_of(table.read_variants(slot, time))
     ended = (rows["flags"] & ENDED != 0).tolist()
-    for variant, reading, family, has_ended in zip(
-        rows["variant"].tolist(), readings, _families(rows), ended, strict=False
+    targets = rows["scrapes_target"].tolist() if table.has_scrapes else [0] * len(rows)
+    for variant, reading, family, has_ended, target in zip(
+        rows["variant"].tolist(), readings, families_of(rows), ended, targets, strict=False
     ):
         packed = by_row.get((identity_of(variant), reading.pod))
         labels = _shown(packed) if packed else None if variant else {}
-        found.append(Variant(variant, reading, labels, family, has_ended))
+        found.append(Variant(variant, reading, labels, family, has_ended, bool(target)))
     return found
 
 

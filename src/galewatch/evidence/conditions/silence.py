@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.conditions import FIRING, reading_of
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.native.layouts import DEPTH
+from galewatch.native.layouts import BEHIND, CLEAR, DEPTH, FIRES, LOST_ITS_PACE
 from galewatch.native.library import Integers
 from galewatch.native.table import ConditionTable
 from galewatch.native.table_reader import NEVER_HEARD, ONCE_HEARD, STILL_HEARD
@@ -65,10 +65,24 @@ def lost_firing(tables: Tables, time: float) -> list[int]:
 
 
 def behind(tables: Tables, time: float) -> list[int]:
-    """The series that have long been kept from firing, because their senders are catching up."""
+    """The series that have long been kept from firing or clearing, because their senders are catching up."""
     series, for_s = tables.world.series, min(BEHIND_PAGE_S, tables.world.policy.unknown_after_s / 2)
-    slots = ((signal, table.behind(time, for_s)) for signal, _, table in tables)
+    slots = ((signal, _held_back(table, time, for_s)) for signal, _, table in tables)
     return sorted({number for signal, found in slots for number in series[signal][found].tolist()})
+
+
+def _held_back(table: ConditionTable, time: float, for_s: float) -> list[int]:
+    """A wait that only a timelier sample can end may hold an undo back for good, so any such row counts."""
+    rows = table.stirring_rows
+    rows = rows[rows["base_behind_until"] > 0]
+    until, fall, fires = rows["base_behind_until"], rows["base_fall"], rows["flags"] & FIRES != 0
+    is_held = (fires | (fall == LOST_ITS_PACE)) & (time <= rows["heard"] + table.rule.unknown_after_s)
+    is_held &= (rows["flags"] & BEHIND != 0) | (rows["state"] != CLEAR)
+    is_held &= ((fall >= LOST_ITS_PACE) | (time <= until)) & (
+        time > until - rows["base_behind_for_s"] + for_s
+    )
+    slots = np.unique(rows["slot"][is_held]).tolist()
+    return [slot for slot in slots if reading_of(table.read(slot, time)).state is not FIRING]
 
 
 def unheard(tables: Tables, time: float) -> list[int]:

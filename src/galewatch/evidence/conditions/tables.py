@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.evidence.conditions.conditions import meter_of, rules_of
+from galewatch.evidence.conditions.conditions import awaited_by_undos, meter_of, rules_of
 from galewatch.evidence.conditions.heirs import condition_of, conditions_without_heirs, second_tables
 from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS
 from galewatch.evidence.stored.numbers import FleetNumbers
@@ -153,12 +153,7 @@ class Tables:
         self.unions = {name for name, condition in world.policy.conditions.items() if condition.any}
         """The conditions with `any`, which have no table."""
         self.reset_under_undos = {
-            member
-            for action in world.policy.actions.values()
-            for premise in action.when
-            if action.undoes and premise.state == "clear"
-            for member in world.policy.members(premise.condition)
-            if world.policy.conditions[member].reset_by_deploy
+            name for name in awaited_by_undos(world.policy) if world.policy.conditions[name].reset_by_deploy
         }
         """The conditions that a deploy resets, and that some undo needs to be clear."""
         self.without_heirs = conditions_without_heirs(world.policy)

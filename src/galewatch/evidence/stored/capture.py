@@ -66,7 +66,8 @@ class Capture:
         has_any, rest = self._changed != 0, self._rest
         for signal, slots in self._occupied:
             has_any[self._series[signal].take(slots)] = True
-        for by_series in rest.facts, rest.labels, rest.clusters, rest.moves, self._timelines, self._ledgers:
+        stores = self._timelines, self._ledgers
+        for by_series in rest.facts, rest.labels, rest.clusters, rest.rosters, rest.moves, *stores:
             has_any[np.fromiter(by_series, np.int64, len(by_series))] = True
         return np.flatnonzero(has_any)
 
@@ -93,6 +94,7 @@ class Capture:
             facts=self._among(rest.facts, series),
             labels=self._among(rest.labels, series),
             clusters=self._among(rest.clusters, series),
+            rosters=self._among(rest.rosters, series),
             notices=self._among(self._timelines, series, timelines),
             ledgers=self._among(self._ledgers, series, ledgers),
             moves=self._among(rest.moves, series),

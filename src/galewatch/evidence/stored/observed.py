@@ -16,6 +16,7 @@ from galewatch.evidence.facts.early import Awaited, Dropped, partition_of_key
 from galewatch.evidence.facts.facts import Facts
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import COMMON, Account
+from galewatch.evidence.rosters import Roster
 
 __all__ = ["COMMON", "OBSERVED_BULK", "Observed"]
 
@@ -37,6 +38,7 @@ class Observed(msgspec.Struct, frozen=True):
     """The marks of the clusters that each series has come from."""
     moves: dict[int, CalmMoves] = {}
     """They come on top of `ledgers`."""
+    rosters: dict[int, Roster] = {}
 
     # What belongs to no series.
     awaited: list[Awaited] = []

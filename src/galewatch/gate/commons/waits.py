@@ -87,6 +87,8 @@ class SiteWaits:
             reason = f"{condition} is firing"
         elif health.state == "unknown":
             reason = f"{condition} is unknown, since its signal has no recent samples"
+        elif health.state == "partly silent":
+            reason = f"a series of {condition} has stopped reporting. If it is gone for good, retract it"
         elif health.healthy_from == -math.inf:
             reason = f"the newest samples of {condition} are not a whole healthy run"
         else:

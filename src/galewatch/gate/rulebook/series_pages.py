@@ -1,9 +1,10 @@
 """The texts of the pages about one subject's series. Each names the input that would settle its doubt."""
 
 LOST = (
-    "A series of {signal} on {subject} stopped reporting while it was firing. If its exporter has moved,"
-    " send `up`, or set `follow_exporters: always`. If it lay under a query's sum, look for a target with"
-    " `up == 0`, and mend or remove that. If the series is gone for good, retract it"
+    "A series of {signal} on {subject} stopped reporting while it was firing, or is a site's. If its exporter"
+    " has moved, send `up`, or set `follow_exporters: always`. If it lay under a query's sum, look for a"
+    " target with `up == 0`, and mend or remove that. If the series is gone for good, or the sum is well and"
+    " has no `up` to show it, retract the fault"
 )
 CROWDED = (
     "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label keeps"
@@ -17,9 +18,9 @@ OUTLIVED = (
     " or has moved"
 )
 BEHIND = (
-    "{signal} on {subject} reads bad, but its sender is still catching up with a backlog, so newer samples"
-    " may say otherwise. Nothing is done until they come. Prometheus's `sample_age_limit` shortens such a"
-    " wait"
+    "{signal} on {subject} has read bad, but its sender is still catching up with a backlog, so newer samples"
+    " may say otherwise. Nothing is done or undone until they come as promptly as they used to. Prometheus's"
+    " `sample_age_limit` shortens such a wait"
 )
 UNHEARD = (
     "{subject} has sent no {signal} since an edit changed that signal, so its silence leads to no action."

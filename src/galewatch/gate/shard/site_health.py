@@ -18,7 +18,7 @@ from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import WaitFor
 from galewatch.policy.sites.stand_ins import stand_in_for
 
-_FIRING, _UNKNOWN = SiteHealth("firing"), SiteHealth("unknown")
+_FIRING, _UNKNOWN, _PARTLY_SILENT = SiteHealth("firing"), SiteHealth("unknown"), SiteHealth("partly silent")
 
 
 def health_of_sites(observations: Observations, own: Collection[int]) -> dict[str, dict[str, SiteHealth]]:
@@ -53,18 +53,22 @@ def _worst(members: tuple[SiteHealth, ...]) -> SiteHealth:
 
 def _health_at(observations: Observations, condition: str, slots: list[int]) -> Iterator[SiteHealth]:
     table, time = observations.tables.by_condition[condition], observations.time
+    series = observations.world.series[observations.world.policy.conditions[condition].signal]
     machines = table.machines(table.copy_rows(np.array(slots, np.int64)))
     # These come in the order of the slots, and then of each slot's variants.
     runs = iter(((machines["leads"] == layouts.CLEAR) & (machines["dated"] >= machines["first_ts"])).tolist())
     for slot in slots:
         variants = readings_of(table.read_variants(slot, time))
-        # Beside a clear whole, a variant that is not clear has ended well. A resolved alert is no sample.
+        # The roster answers for the variants that have ended. A resolved alert is no sample.
         dates = [
             variant.dated if is_in_a_run else -math.inf
             for variant, is_in_a_run in zip(variants, islice(runs, len(variants)), strict=True)
             if variant.state is CLEAR and variant.resolved_ts == -math.inf
         ]
-        if (state := reading_of(table.read(slot, time)).state) is CLEAR and dates:
+        state = reading_of(table.read(slot, time)).state
+        if state is not FIRING and observations.rosters.lacks_a_series(series.item(slot)):
+            yield _PARTLY_SILENT if state is CLEAR else _UNKNOWN
+        elif state is CLEAR and dates:
             yield SiteHealth("clear", min(dates))
         else:
             yield _FIRING if state is FIRING else _UNKNOWN

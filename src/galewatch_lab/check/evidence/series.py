@@ -55,6 +55,7 @@ class SeriesHistory:
         self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
         self._variants: dict[int, SeriesHistory] = {}
         """By labels. The first to report is this one itself."""
+        self._siblings = self._variants
         self._was_retracted = False
         self._arrived: list[Happened] = []
         """The samples of all variants, in log order. The variants share this list."""
@@ -63,7 +64,7 @@ class SeriesHistory:
     def variant(self, labels: int) -> "SeriesHistory":
         if labels not in self._variants:
             new = self._variants[labels] = SeriesHistory(self._folds) if self._variants else self
-            new._arrived = self._arrived
+            new._arrived, new._siblings = self._arrived, self._variants
             for each in self._happened if new is not self else ():
                 if each.what == "deploy":
                     new._insert(each)
@@ -227,7 +228,11 @@ class SeriesHistory:
 
     def note_lag(self, time: float, lag_s: float, gap_s: float, has_lapsed: bool) -> bool:
         """Takes the lag of a sample before the conditions do. Returns whether its wait has a new end."""
-        lag = self.lag or Lag()
+        lag = self.lag or Lag([0] if gap_s < math.inf else [None])
+        if gap_s == math.inf or has_lapsed:  # Its subject goes by the last of its series to be forgotten.
+            for other in self._siblings.values():
+                if other is not self and other.newest > -math.inf:
+                    lag.may_be_known_by(other.lag.usual_lags if other.lag else [0])
         for fold in self._folds.values() if lag_s > LATE_S else ():
             fold.expect_late_sample()
         if has_lapsed and any(fold.was_clear for fold in self._folds.values()):
@@ -329,6 +334,8 @@ class SeriesHistory:
         possible = self[condition].possible
         if not (possible == State.CLEAR if surely else possible & State.CLEAR):
             return False
+        if surely and not all(each.is_live and not each.ended for each in self.variants):
+            return False  # A site's series is awaited even if it stopped while it was clear.
         folds = [each.own(condition) for each in self.variants if each.is_live]
         sampled = [fold for fold in folds if not fold.is_resolved]
         return bool(sampled) and all(fold.ends_in_a_healthy_run(date, surely) for fold in sampled)

@@ -40,6 +40,7 @@ class Silence(Fold):
         self._possible: int = State.CLEAR
         self._newest = self._newest_sent = self._flowed_s = -math.inf
         self._is_pending = self._may_be_pending = False
+        self._usual_lag_s = math.inf
         self._heard_at = self._onset = self._well_at = 0
         self._sure_runs: Counter[int] = Counter()
         """By variant: how many values in a row have surely counted."""
@@ -48,11 +49,15 @@ class Silence(Fold):
 
     def hear(self, sample: Sample, flow: _Flow, unknown_after_s: float) -> None:
         position, _, value, ts, time, variant = sample
-        if math.isnan(value) or time - ts > unknown_after_s:
+        lag_s = max(0.0, time - ts)
+        is_stale = lag_s > min(unknown_after_s, self._usual_lag_s + (self.condition.silent_for_s or 0))
+        if self.has_reported and not math.isnan(value):
+            self._usual_lag_s = min(self._usual_lag_s, lag_s)
+        if math.isnan(value) or is_stale:
             self._sure_runs.clear()
             self._possible |= State.UNKNOWN * (not self.has_reported)
             if not math.isnan(value) and self._possible != State.FIRING:  # It ends none, but may put one off.
-                self._flowed_s, self._is_pending = flow.steady_s, False
+                self._flowed_s = flow.steady_s
             return
         self._sure_runs[variant] += ts > self._newest_sent
         self._dates.append(date := min(ts, time))

@@ -43,7 +43,8 @@ def losses(observations: Observations, time: float) -> Iterator[Loss]:
         names = [name for name, one in conditions.items() if one.signal == signal and not one.any]
         lost = [(name, pod) for name in names for pod in observations.pods(series, name) if pod.lost]
         for name, pod in lost:
-            if not (pod.pod or listing(series, world)[1]):
+            holds_an_undo = observations.tables.by_condition[name].rule.debts_outlast_resets
+            if not pod.pod and (holds_an_undo or not listing(series, world)[1]):
                 yield Loss(signal, subject)
             elif deployed < pod.fired_ts and not (pod.pod and newest_birth(subject, name) > pod.fired_ts):
                 yield Loss(signal, subject, pod.fired_ts)

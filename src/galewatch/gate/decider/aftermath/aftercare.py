@@ -185,7 +185,8 @@ class Aftercare(Component):
             elif self._clock.time >= page_at:
                 summary = (
                     f"{target} is under {kind}, and the agent cannot tell if it is well: since an edit, a"
-                    " deploy, a retraction or a gap, its samples have made no whole run that fires or clears"
+                    " deploy, a retraction or a gap, its samples have made no whole run that fires or clears."
+                    " Or they are a recording rule's, for which no `up` can vouch"
                 )
                 causes.append(PageRequest(PageKey("unsettled under", kind), summary, details))
             else:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from galewatch.actuators.credentials import address_of
 from galewatch.actuators.receivers import setting as receiver
 from galewatch.client.checks import Check, CheckName, check
+from galewatch.evidence.conditions.conditions import is_a_pushed_sum, signals_awaited_by_undos
 from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.page import Page
@@ -35,14 +36,22 @@ def signals(
     pages: Iterable[Page] = (),
     scrapers: ScrapersView = _NOTHING_SCRAPED,
     undated: Mapping[str, float] | None = None,
+    unvouched: Iterable[str] = (),
 ) -> Check:
-    """`queried` says what is wrong with the answers to some queries. `undated` is as in `api.UNDATED`."""
+    """`queried` says what is wrong with the answers to some queries. `undated` is as in `api.UNDATED`.
+    The `unvouched` queries sum series that have no `up`."""
     examples = {example.signal: example for example in strays.examples}
     samples = {name: one for name, one in policy.signals.items() if one.role == "sample"}
     problems = [page.summary for page in pages if page.key == "two_clusters" and not page.resolved]
     problems += [warning.summary for warning in interval_warnings(scrapers.without_interval, policy)]
     problems += undated_notices(undated or {})
-    notes: list[str] = []
+    pushed_sums = [name for name in signals_awaited_by_undos(policy) if is_a_pushed_sum(policy, name)]
+    notes = [
+        f"No `up` can vouch for {name}, as with a recording rule that drops `job` and `instance`. A failed"
+        " exporter would look like a recovery, so its undos will page and wait for a person. Query a sum of"
+        " series that keep those labels, from a store that has their `up`."
+        for name in sorted([*unvouched, *pushed_sums])
+    ]
     if scrapers.with_targets and not scrapers.has_up and policy.follow_exporters != "always":
         notes.append(
             f"No `up` comes with {', '.join(scrapers.with_targets)}, so an exporter that moves, or an alert"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from itertools import compress
 from typing import Any
 
 import aiohttp
@@ -18,6 +19,8 @@ from galewatch.cluster.config import Machine, Port
 from galewatch.cluster.folder import gateway_url
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.conditions.heard import LastHeard
+from galewatch.evidence.conditions.labels import TARGETS
+from galewatch.evidence.sums import NO_UP
 from galewatch.gate import api
 from galewatch.gate.records import role_of
 from galewatch.gateway.api import neighbours, promql
@@ -29,6 +32,7 @@ from galewatch.gateway.backend.unmatched import UnmatchedView, joined
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, takes_turns
 from galewatch.ingest.queries import ANSWER_BYTES_MAX
 from galewatch.ingest.scrape_dates import Query
+from galewatch.policy.schema import Threshold
 from galewatch.policy.sites.names import prefix_of
 from galewatch.wire.rpc import Link
 
@@ -70,10 +74,11 @@ async def get_doctor(request: web.Request) -> web.Response:
     barren = [pair for pair in queries.items() if (heard.get(pair[0]) or 0) < silent_since]
     site_views = await read_sites(backend) if controls.sites else []
     named = [view for view in site_views if view.name]
-    statuses, probes, queried, probed_sites = await asyncio.gather(
+    statuses, probes, queried, unvouched, probed_sites = await asyncio.gather(
         asyncio.gather(*(_status(request, machine) for machine in listed)),
         asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),
         _try_queries(backend, dict(barren[:QUERIES_TRIED_MAX]), queried_site.name),
+        _unvouched(backend, queries, queried_site.name),
         sites.probe(backend, named),
     )
     probed = {machine.name: its for machine, its in zip(listed, probes, strict=True)}
@@ -83,7 +88,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     now, is_admin = time.time(), any(grant.name == asker and grant.may("admin") for grant in grants)
     found = [
         machines(statuses),
-        checks.signals(policy, heard, strays, queried, now, pages, together(sent), undated),
+        checks.signals(policy, heard, strays, queried, now, pages, together(sent), undated, unvouched),
         checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
         checks.actuators(policy, values, probed, _needs_default_actuator(site_views)),
         checks.prometheus(
@@ -145,6 +150,24 @@ async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> d
     with contextlib.closing(link), contextlib.suppress(Unavailable, InvalidInput):
         return await link.call(PROBE, called, PROBE_PATIENCE_S + 1) if called else {}
     return None
+
+
+async def _unvouched(backend: Backend, queries: dict[str, Query], site: str) -> list[str]:
+    """The signals whose undos would wait for a person. Only bad values are traced, so here all are bad."""
+    caller, always = Caller(bytes_max=ANSWER_BYTES_MAX), frozenset([Threshold(above=-math.inf)])
+
+    async def lacks_an_up(query: Query) -> bool:
+        measured = []
+        with contextlib.suppress(InvalidInput, NoAnswer, TimeoutError):
+            traced = query._replace(fires_over_pods=always)
+            measured = await promql.ask(backend, caller, traced, PROBE_PATIENCE_S, site)
+        return any(one.labels.get(TARGETS) == NO_UP for one in measured)
+
+    names = [name for name, query in queries.items() if query.needs_ups][:QUERIES_TRIED_MAX]
+    try:
+        return list(compress(names, await asyncio.gather(*(lacks_an_up(queries[name]) for name in names))))
+    finally:
+        await caller.close()
 
 
 async def _try_queries(backend: Backend, queries: dict[str, Query], site: str) -> dict[str, str]:
