@@ -36,3 +36,7 @@ A recording rule summed a tenant's pods. The noisy pod's exporter failed, the su
 Letting such a sum clear while no target at all is down was not built: a federating server's `up` says nothing of its leaves.
 
 **Tests.** `tests/runbooks/test_sums_over_pods.py`. **Cost.** These undos are no longer automatic. A bad value costs one more read of each summed selector and of `up`. A rule with no `:` in its name that the query does not aggregate is taken for a plain series.
+
+## Stored logs
+
+Thirty-four transcripts changed, nearly all only in the words of three pages, or by the `lost` pages above. In one walk of random orders, a release that had found no hold now finds one, probably a veto that a retraction no longer ends. That was not traced.
