@@ -1,17 +1,13 @@
 """What clients, discovery, queries and the runner get wrong. Each test has a control."""
 
 import asyncio
-import json
 from unittest import mock
 
-from aiohttp import web
 from msgspec.structs import replace
 
-from galewatch.client import BatchRejected, Producer
 from galewatch.discovery.guard import LossGuard
 from galewatch.discovery.table import InventoryTable
-from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.event import Event
+from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.unmatched import Unmatched
@@ -20,10 +16,8 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.scrape_dates import Measurement, Query
 from galewatch.ingest.series import SeriesReader
-from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.policy.inventory import Host, Inventory, Patch
 from galewatch.runner.process import birth_of
-from tests.client import test_client
 from tests.known_bugs.staging import given, with_control
 from tests.programs import eventually
 from tests.runbooks.asking import START, measure, serving
@@ -49,13 +43,6 @@ actions:
   throttle: {target: tenant, when: [{condition: greedy, is: firing}]}
   unthrottle: {target: tenant, undoes: throttle, when: [{condition: greedy, is: clear}]}
 """
-
-
-@with_control("site", "east", "", "5220: only a named site's match is applied to plain events")
-def test_5220_a_line_from_another_cluster_is_not_about_our_host(site):
-    event = Event(1, "errors", host="h0", value=1, labels={"cluster": "staging"})
-    SiteRoutes({site: ("cluster=prod",)}).give_whole_ids([event], site or None)
-    assert event.host != f"{site}/h0".lstrip("/")
 
 
 @with_control("length", 10, 1000, "5221: nobody reads how many of an answer's elements were left out")
@@ -102,37 +89,6 @@ def test_5224_a_plain_sample_may_name_its_host_by_an_alias(name):
     site.order(records.Change(records.pack_patch(Patch([replace(HOSTS[0], aliases=("h0.example.com",))]))))
     site.report("errors", 20, **{name: 1})
     assert "drain h0" in site.acted()
-
-
-@with_control("delay_s", 0, 0.6, "5225: a 400 for an unknown site says nothing of another copy")
-def test_5225_a_batch_that_is_rejected_for_its_site_is_not_stored(tmp_path, monkeypatch, delay_s):
-    handle, late = test_client.Gateway.handle, []
-
-    async def before_the_site_is_set(gateway, request):
-        async def store_afterwards():
-            await asyncio.sleep(delay_s)
-            return await handle(gateway, request)
-
-        await request.read()
-        if delay_s and not late:
-            late.append(asyncio.create_task(store_afterwards()))
-            return await asyncio.shield(late[0])
-        return web.json_response({"error": "invalid", "message": "there is no site 'east'"}, status=400)
-
-    async def scenario(gateway, client):
-        url = client.access.urls["n1"]
-        (tmp_path / "two.json").write_text(json.dumps({"urls": {"n1": url, "n2": url}, "token": "t"}))
-        async with test_client.Client(tmp_path / "two.json") as hedging:
-            try:
-                await Producer(hedging, site="east").send([test_client.note("one")])
-            except Unavailable:
-                pass
-            except BatchRejected:
-                await asyncio.gather(*late)
-                assert gateway.texts == []
-
-    monkeypatch.setattr(test_client.Gateway, "handle", before_the_site_is_set)
-    test_client.run(tmp_path, scenario)
 
 
 @with_control("route", "otlp", "lines", "5226: `where` does not see a plain event's `host`")

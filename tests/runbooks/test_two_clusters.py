@@ -39,7 +39,7 @@ unknown_after_s: 30
 signals: {errors: {of: host%s}, load: {of: host}}
 conditions: {bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}}
 """
-ROUTES = "remote write", "otlp", "alerts", "query"
+ROUTES = "remote write", "otlp", "alerts", "query", "lines"
 
 
 class TwoClusters(Site):
@@ -55,9 +55,20 @@ class TwoClusters(Site):
         """Each series is its labels and its value. Each request goes to a gateway that has just started."""
         for _ in range(times):
             self.wait(5)
-            reader = SeriesReader(self.policy_in_force, Directory(), routes=SiteRoutes({"": self.match}))
+            routes = SiteRoutes({"": self.match})
+            if self.route == "lines":
+                self.send_rows(routes.rows_of_lines(self.series, self._lines(signal, series), None))
+                continue
+            reader = SeriesReader(self.policy_in_force, Directory(), routes=routes)
             for collected in self._decoded(reader, signal, series):
                 self.send_rows(collected.rows(self.series, Directory()))
+
+    def _lines(self, signal, series):
+        shared, lines = {"ts": self.time, "signal": signal}, []
+        for labels, value in series:
+            others = {key: text for key, text in labels.items() if key != "host"}
+            lines.append(json.dumps(shared | {"host": labels["host"], "value": value, "labels": others}))
+        return "\n".join(lines).encode()
 
     def _decoded(self, reader, signal, series):
         if self.route == "query" and signal == "errors":
@@ -145,7 +156,7 @@ rules: {hold_down: {type: hold_down, seconds: 0}}
 """
 
 
-@pytest.mark.parametrize("route", ["remote write", "otlp", "query"])
+@pytest.mark.parametrize("route", ["remote write", "otlp", "query", "lines"])
 def test_an_undo_rests_on_no_premise_that_only_the_other_cluster_has_shown(route):
     def rounds(times, cluster_of_load):
         for _ in range(times):

@@ -99,7 +99,8 @@ class Rereader:
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
         self._has_named_sites = world.topology.sites.has_named
         self._queries = Query.all_of(policy)
-        self._reader = SeriesReader(policy, directory, routes=routes_of(world.topology, matches))
+        self._routes = routes_of(world.topology, matches)
+        self._reader = SeriesReader(policy, directory, routes=self._routes)
         self._rules = RuleDetector()
         self.notices: dict[str, str] = {}
         """What a gateway would page for, by key."""
@@ -197,7 +198,8 @@ class Rereader:
         if not (is_redone := is_redone & ~is_copy).any():
             return rows[~is_copy], []
         events = frame.events(self._catalog, rows.item(0), rows.item(-1) + 1)
-        return rows[~(is_copy | is_redone)], [self._index.rows(list(compress(events, is_redone.tolist())))]
+        redone = list(compress(events, is_redone.tolist()))
+        return rows[~(is_copy | is_redone)], [self._routes.rows_of_events(self._index, redone)]
 
     def _telemetry_again(self, stored: _Stored, rows: Integers, source: str) -> tuple[Integers, list[Rows]]:
         """The same, of any other source."""

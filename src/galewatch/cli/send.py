@@ -109,6 +109,8 @@ async def _deliver(
     name = None if again else f"file-{digest[:32]}" + (f"-{site}" if site else "")
     checked.seek(0)
     async with client:
+        if site:  # A numbered batch that is refused for its site stays refused, even once the site is set.
+            await client.request("POST", "/v1/series", query={"site": site}, body=b"[]", repeatable=True)
         producer, head = Producer(client, name, site=site), (await client.call("GET", "/v1/status"))["head"]
         while lines := checked.readlines(BATCH_BYTES):
             try:

@@ -170,6 +170,8 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
             say(f"{machine['node']}: {trouble['summary']}", style="bold red")
         for warning in machine.get("warnings", ()):
             say(f"{machine['node']}: {warning['summary']}", style="yellow")
+        if ignored := machine.get("unmatched", {}).get("ignored"):
+            say(f"{machine['node']}: {ignored:,} events of other clusters were ignored, under `match`")
         if (unmatched := machine.get("unmatched")) and unmatched["series"]:
             counts = f"{unmatched['series']:,} series lately, and {unmatched['events']:,} events in all"
             say(f"{machine['node']}: telemetry matches nothing in the inventory: {counts}", style="yellow")

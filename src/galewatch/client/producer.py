@@ -86,6 +86,8 @@ class Producer:
         self._unreported: list[Rejected] = []
         self._is_resumed = name is not None
         """An earlier run may have got any way ahead under that name."""
+        self._barred: tuple[str, int, int] | None = None
+        """The name, number and hash of the last batch that got 400, as one for an unknown site does."""
         self._in_doubt = self._is_resumed
         """Whether the next batch may be stored already."""
         self._turn = asyncio.Lock()
@@ -250,6 +252,9 @@ class Producer:
             if error.code == "gap" and self.next_seq > 1:
                 self._start_afresh(error)
                 return await self._store(batch)
+            if error.code == "stale" and self._barred == (self.name, self.next_seq, hash(batch.body)):
+                self._rename()  # It is being sent again on purpose, and the log refuses it under that number.
+                return await self._store(batch)
             if error.is_unread and was_in_doubt:
                 cause = f"{which} stays queued, and may be stored already: {error}"
                 raise _StaysQueued(error.status, error.code, cause, []) from None
@@ -257,6 +262,8 @@ class Producer:
             if error.code == "too_old":
                 self.next_seq += 1  # Its number is used, and the next batch had the next one.
                 return Rejected(error.status, error.code, f"{error}. It may have been stored long ago")
+            if error.code == "invalid":
+                self._barred = self.name, self.next_seq, hash(batch.body)
             return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
         self.next_seq, self._in_doubt = self.next_seq + 1, self._is_resumed
         return stored
@@ -267,9 +274,12 @@ class Producer:
         Going back to the number that the log expects could meet a delayed copy of an old batch. The new name
         follows from the old name and number, so resuming from those repeats nothing.
         """
-        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
-        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
-        self._in_doubt = self._is_resumed
+        self._rename()
         log.warning(
             "%s. If the cluster was restored, earlier batches are lost. Going on as %s", gap, self.name
         )
+
+    def _rename(self) -> None:
+        suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
+        self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
+        self._in_doubt = self._is_resumed

@@ -16,11 +16,13 @@ from galewatch.discovery.api import Heard
 from galewatch.discovery.follower import SourceFollower
 from galewatch.discovery.open import open_source
 from galewatch.discovery.reports import ReadReports
+from galewatch.discovery.shares import Share
 from galewatch.discovery.turns import FollowerTurns
 from galewatch.errors import Unavailable
 from galewatch.gate.api import ClusterSettings
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Follow
+from galewatch.gate.state.controls import Controls
 from galewatch.log.client import LogClient
 from galewatch.policy.sites.names import at_site, key_at
 from galewatch.trouble import Trouble
@@ -60,6 +62,7 @@ class Candidate:
         self.follower: SourceFollower | None = None
         self._failure: tuple[float, str] | None = None
         """Of this machine's turns. It stands until some machine's turn succeeds."""
+        self._last_share: tuple[Controls, Share] | None = None
         self._queue_up()
 
     def _queue_up(self) -> None:
@@ -98,27 +101,33 @@ class Candidate:
         self._may_ask_at = time.monotonic() + ASK_FOR_TURN_EVERY_S
 
     async def follow(self, turn: Follow, tasks: asyncio.TaskGroup) -> None:
-        """Returns once the log names another follower, the site has another match, or this one gives way."""
+        """Returns once the log names another follower, the site has another share, or this one gives way."""
         log.info(
             "%s now follows %s%s", self._machine, credentials.address_of(turn.source), at_site(self._site)
         )
         around = self._surroundings
         if self._logged_turn == turn:
             controls, now = around.settings.controls, around.log.clock.time
-            notes, match = controls.sources[self._site].notes, controls.site(self._site).match
+            notes, share = controls.sources[self._site].notes, self._share()
             url = partial(credentials.resolve, around.local_machine.folder, turn.source)
             follower = SourceFollower(
                 turn.session, notes, around.log, around.gates, around.reports, now, self._site
             )
-            opener = partial(open_source, turn.source, url, now=now, match=match)
+            opener = partial(open_source, turn.source, url, now=now, share=share)
             self.follower, task = follower, tasks.create_task(follower.run(opener, lambda: around.settings))
-            while self._logged_turn == turn and around.settings.controls.site(self._site).match == match:
+            while self._logged_turn == turn and self._share() == share:
                 if self._should_give_way(follower):
                     break
                 await asyncio.sleep(ASK_EVERY_S)
             task.cancel()
         self.follower, self.has_turn = None, False
         self._queue_up()
+
+    def _share(self) -> Share:
+        controls = self._surroundings.settings.controls
+        if self._last_share is None or self._last_share[0] is not controls:
+            self._last_share = controls, Share.of(controls.site(self._site), controls.all_sites)
+        return self._last_share[1]
 
     def _should_give_way(self, follower: SourceFollower) -> bool:
         if (step_s := time.monotonic() - follower.stepped_at) > SLOW_STEP_S:

@@ -13,10 +13,10 @@ from galewatch.actuators.urls import parse_http_url
 from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.polled import FileSource, UrlSource
+from galewatch.discovery.shares import WHOLE, Share
 from galewatch.discovery.source import InventorySource, SourceFailed
 from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
-from galewatch.ingest.site_match import Match
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 
@@ -39,18 +39,18 @@ def open_source(
     url: Callable[[], URL],
     handover: HandoverNotes | None = None,
     now: Callable[[], float] = time.time,
-    match: Match = (),
+    share: Share = WHOLE,
 ) -> InventorySource:
     """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials.
 
-    `handover` is what the follower before noted, and `match` chooses targets, if the source is a Prometheus.
+    `handover` is what the follower before noted, and `share` chooses targets, if the source is a Prometheus.
     """
     if kubernetes := _kubernetes_in(setting):
         # Its client library takes a second to import and 60 MB to hold, which only the follower pays.
         from galewatch.discovery.kubernetes.source import KubernetesSource
 
         return KubernetesSource(*kubernetes, now)
-    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, handover, match)
+    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, handover, share)
 
 
 async def read_once(address: str, policy: Policy) -> Inventory:

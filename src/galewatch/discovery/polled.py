@@ -14,10 +14,10 @@ from galewatch.discovery import prometheus, targets
 from galewatch.discovery.absences import Absences
 from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.reading import compute, read_file
+from galewatch.discovery.shares import WHOLE, Share
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
 from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.errors import InvalidInput
-from galewatch.ingest.site_match import Match
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, parse_inventory
 from galewatch.policy.schema import Policy
 
@@ -70,10 +70,10 @@ class UrlSource(_Polled):
     every_s = 5.0
 
     def __init__(
-        self, url: Callable[[], URL], handover: HandoverNotes | None = None, match: Match = ()
+        self, url: Callable[[], URL], handover: HandoverNotes | None = None, share: Share = WHOLE
     ) -> None:
         super().__init__()
-        self._match = match
+        self._share = share
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
         self._memory = prometheus.ListMemory(Absences(handover))
         self._has_asked_start = False
@@ -117,7 +117,7 @@ class UrlSource(_Polled):
         if not self._is_prometheus:
             return super()._parse(text, logged, policy)
         fleet = InventoryTable(
-            prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic(), self._match)
+            prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic(), self._share)
         )
         fleet.is_inferred, fleet.scrape_intervals_s = True, self._memory.intervals_s
         fleet.handover = self._memory.absences.handover()

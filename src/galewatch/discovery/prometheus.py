@@ -28,11 +28,11 @@ from galewatch.discovery.instances import (
     instance_of,
     ready_among,
 )
+from galewatch.discovery.shares import WHOLE, Share
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S, Subject
 from galewatch.discovery.table import InventoryTable
 from galewatch.discovery.targets import ScrapeTarget, intervals_of, parse_targets
 from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
-from galewatch.ingest.site_match import Match, is_foreign
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
@@ -57,15 +57,15 @@ def inventory_of(
     names: Labels,
     memory: ListMemory | None = None,
     now: float = 0,
-    match: Match = (),
+    share: Share = WHOLE,
 ) -> Inventory:
     """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`.
 
-    A target whose labels contradict the site's `match` is another site's.
+    Only the targets of the site's `share` count.
     """
     memory = memory or ListMemory()
     reading = _ListReader(logged, names, memory, now)
-    targets = [target for target in parse_targets(text) if not (match and is_foreign(match, target.labels))]
+    targets = share.own_among(parse_targets(text), logged)
     inventory = reading.inventory(targets)
     reading.note_intervals(intervals_of(targets))
     vars(memory).update(vars(reading.after))

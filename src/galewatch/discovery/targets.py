@@ -15,11 +15,12 @@ from msgspec import field
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
+from galewatch.gate.state.sites import TARGETS_PATH
 from galewatch.ingest.disputes import NODE_EXPORTER_PORT
 from galewatch.ingest.subjects import NOTHING_KNOWN, first
 from galewatch.policy.schema import Labels
 
-PATH = "/api/v1/targets"
+PATH = TARGETS_PATH
 
 _PROBE_JOB = re.compile("blackbox|probe")
 _PROBE_URL = re.compile("[?&]target=")

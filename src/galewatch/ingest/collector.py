@@ -27,6 +27,7 @@ from galewatch.ingest.series import (
     COPIED,
     DISPUTED,
     ENDS_ONLY,
+    IGNORED,
     NO_MATCH,
     PLACED,
     SAMPLED,
@@ -106,7 +107,10 @@ class Collected:
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
         provenance.tell_matches_apart(kinships := self.kinships.copy(), variants, rows.series, self.ts)
         targets = self.traits["stored_target"].copy() if self.traits["stored_target"].any() else None
-        rows = msgspec.structs.replace(rows, variants=variants, kinships=kinships, targets=targets)
+        ignored = int(np.count_nonzero(self.traits["flags"] & IGNORED))
+        rows = msgspec.structs.replace(
+            rows, variants=variants, kinships=kinships, targets=targets, ignored=ignored
+        )
         return self.labelling.added_to(rows)
 
 

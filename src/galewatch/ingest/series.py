@@ -20,7 +20,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.clusters import cluster_behind
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts.facts import rules_of
 from galewatch.evidence.frames import provenance
@@ -77,6 +76,8 @@ DISPUTED = 512
 """It has a `dispute`."""
 ENDS_ONLY = 1024
 """It is a fact's copy for a subject that `up` has ruled out, and is stored only if it holds nothing back."""
+IGNORED = 2048
+"""A signal would read its metric, but the site's `match` says that it is another cluster's."""
 COUNTED = 1 << 14
 """It is a query's element whose labels say which series lie under it."""
 
@@ -516,6 +517,7 @@ class SeriesReader:
             )
             if is_foreign:
                 fields.flags, fields.stored_target = fields.flags & ~UP, 0
+                fields.flags |= IGNORED * bool(site.is_foreign(labels) and self.declared(name))
         else:
             # The signal that goes first is a sampled one if any is, since decoders ask that of it alone.
             each = [meaning for signal in signals for meaning in self._read_as(signal, record, dict(labels))]
@@ -600,7 +602,7 @@ class SeriesReader:
     ) -> tuple[Series, _Fields]:
         declared, (name, origin, text, of_point, scope, known, _, _, site) = self._signals[signal], record
         fields = _fields_of(record, sent, declared, self._targets)
-        fields.cluster = site_match.mark_under(site.match, cluster_behind(sent))
+        fields.cluster = site_match.mark_under(site.match, sent, bool(declared.query))
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
             fields.flags |= 0 if is_match else NO_MATCH

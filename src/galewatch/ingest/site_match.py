@@ -7,7 +7,7 @@ from types import MappingProxyType
 import msgspec
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.clusters import CLUSTER_LABELS, OWN, cluster_of, mark_of
+from galewatch.evidence.clusters import CLUSTER_LABELS, MIXED, OWN, cluster_behind, mark_of
 from galewatch.matchers import as_typed, canonical, compiled
 
 SETTING = "match"
@@ -18,6 +18,11 @@ Match = tuple[str, ...]
 Matches = Mapping[str, Match]
 """By site."""
 NO_MATCHES: Matches = MappingProxyType({})
+
+BARE_LABEL, _DOTTED, _UNDERSCORED = CLUSTER_LABELS
+_STAND_INS = {BARE_LABEL: (_DOTTED, _UNDERSCORED), _DOTTED: (_UNDERSCORED,), _UNDERSCORED: (_DOTTED,)}
+"""The labels that are read if a series lacks the one that a match names. `cluster` stands in for no other,
+since many exporters give that name to a cluster of their own, such as a database's."""
 
 
 def checked(text: str) -> str:
@@ -45,29 +50,41 @@ def names_cluster(match: Match) -> bool:
     return any(matcher.label in CLUSTER_LABELS for matcher in compiled(match).each)
 
 
-def is_foreign(match: Match, labels: Mapping[str, str]) -> bool:
-    """Whether a pushed series says that it is another site's. One that lacks a matcher's label does not.
+def value_of(label: str, labels: Mapping[str, str]) -> str:
+    """Returns what a series says for a label that a match names, or "" if it says nothing."""
+    return labels.get(label) or next(filter(None, map(labels.get, _STAND_INS.get(label, ()))), "")
 
-    A matcher on a cluster's label holds for all spellings of that label.
-    """
+
+def is_foreign(match: Match, labels: Mapping[str, str]) -> bool:
+    """Whether a series says that it is another site's. One that lacks a matcher's label does not."""
     for matcher in compiled(match).each:
-        value = cluster_of(labels) if matcher.label in CLUSTER_LABELS else labels.get(matcher.label)
-        if value and not matcher.match({matcher.label: value}):
+        if (value := value_of(matcher.label, labels)) and not matcher.match({matcher.label: value}):
             return True
     return False
 
 
+def holds(match: Match, labels: Mapping[str, str]) -> bool:
+    """Whether every matcher holds, as in a query, where a missing label is empty."""
+    return all(one.match({one.label: value_of(one.label, labels)}) for one in compiled(match).each)
+
+
 def fits(match: Match, labels: Mapping[str, str]) -> bool:
     """Whether a series names the site that has this match. One with none of the match's labels does not."""
-    has_label = False
-    for matcher in compiled(match).each:
-        value = cluster_of(labels) if matcher.label in CLUSTER_LABELS else labels.get(matcher.label, "")
-        if not matcher.match({matcher.label: value}):
-            return False
-        has_label |= bool(value)
-    return has_label
+    return holds(match, labels) and any(value_of(matcher.label, labels) for matcher in compiled(match).each)
 
 
-def mark_under(match: Match, cluster: str) -> int:
-    """Returns the mark of a series that fits the match, or 0 if it names no cluster."""
-    return mark_of(cluster) | OWN * names_cluster(match) if cluster else 0
+def mark_under(match: Match, labels: Mapping[str, str], is_queried: bool = False) -> int:
+    """Returns the mark of a series that is not foreign to the match, or 0 if it names no cluster.
+
+    A pushed series may lack the match's label, and have a `cluster` that the match would refuse. That may be
+    its exporter's own or another site's, so it is marked as being in doubt.
+    """
+    if not (cluster := cluster_behind(labels)):
+        return 0
+    naming = [matcher for matcher in compiled(match).each if matcher.label in CLUSTER_LABELS]
+    is_vouched_for = is_queried or all(
+        matcher.match({matcher.label: value_of(matcher.label, labels)})
+        or matcher.match({matcher.label: cluster})
+        for matcher in naming
+    )
+    return mark_of(cluster) | OWN * bool(naming) if is_vouched_for else MIXED

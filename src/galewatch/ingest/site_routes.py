@@ -1,26 +1,31 @@
-"""Which site a pushed series is about, and the whole ids of the subjects that it names there. No IO.
+"""Which site a pushed series or a scrape target is of, and the whole ids that a series names there. No IO.
 
 A series that fits no one site is filed under a description in brackets, such as `(east or west)`. No site has
 such a name, so the series is unmatched, and `galewatch status` shows why.
 """
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import replace
 
-from galewatch.evidence.clusters import CLUSTER_LABELS, cluster_of
+from galewatch.evidence.clusters import CLUSTER_LABELS
 from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Rows
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.subject_tables import HASHER
-from galewatch.ingest.site_match import Match, fits, is_foreign
+from galewatch.ingest.site_match import BARE_LABEL, Match, fits, holds, is_foreign, mark_under, value_of
 from galewatch.matchers import compiled
 from galewatch.native.events import lack_prefixes, with_prefix
 from galewatch.policy.sites.names import UNNAMED, prefix_of, site_of
 from galewatch.policy.sites.stand_ins import STAND_IN
 
 NO_SITE = "(no site)"
+_CLUSTER_LABELS = frozenset(CLUSTER_LABELS)
+_subjects_of = attrgetter("service", "host", "tenant")
 
 
 def _spellings(name: str) -> set[bytes]:
@@ -35,13 +40,16 @@ class SiteRoutes:
         self._hashed_names = np.sort(HASHER.names(list(self.named))) if self.named else np.zeros(0, np.int64)
         self._by_value: dict[str, dict[str, list[str]]] = {}
         """By a label and its value: the sites whose match requires that."""
+        self._by_cluster: dict[str, list[str]] = {}
+        """Those of them whose label names a cluster, by that name alone."""
         self._others: list[str] = []
         """The sites whose match requires no one value."""
         for site, match in self.matches.items():
             equal = [matcher for matcher in compiled(match).each if matcher.operator == "=" and matcher.value]
             if required := min(equal, key=lambda matcher: matcher.label not in CLUSTER_LABELS, default=None):
-                label = CLUSTER_LABELS[0] if required.label in CLUSTER_LABELS else required.label
-                self._by_value.setdefault(label, {}).setdefault(required.value, []).append(site)
+                self._by_value.setdefault(required.label, {}).setdefault(required.value, []).append(site)
+                if required.label in CLUSTER_LABELS:
+                    self._by_cluster.setdefault(required.value, []).append(site)
             elif match:
                 self._others.append(site)
 
@@ -49,16 +57,40 @@ class SiteRoutes:
         """Returns the sites whose match these labels fit."""
         likely = list(self._others)
         for label, by_value in self._by_value.items():
-            value = cluster_of(labels) if label == CLUSTER_LABELS[0] else labels.get(label, "")
-            likely += by_value.get(value, ())
+            likely += by_value.get(value_of(label, labels), ())
         return [site for site in likely if fits(self.matches[site], labels)]
+
+    def _hinted(self, labels: Mapping[str, str]) -> list[str]:
+        """Returns the sites that these labels may name by another label than the match's.
+
+        A `cluster` may be an exporter's own, so it is no hint if a Kubernetes cluster is named beside it.
+        """
+        cluster = next(filter(None, map(labels.get, CLUSTER_LABELS[1:])), labels.get(BARE_LABEL, ""))
+        if not (sites := self._by_cluster.get(cluster)):
+            return []
+        respelt = {**labels, **dict.fromkeys(CLUSTER_LABELS, cluster)}
+        return [site for site in sites if fits(self.matches[site], respelt)]
 
     def site_for(self, labels: Mapping[str, str] | None, addressed: str | None) -> str:
         """`addressed` is the site that the request names, if it names one."""
-        if not (self.named and labels and (fitting := self.fitting(labels))):
+        if not (self.named and labels):
             return addressed or UNNAMED
-        sites = sorted({*fitting, *([] if addressed is None else [addressed])})
-        return sites[0] if len(sites) == 1 else f"({' or '.join(site or 'no name' for site in sites[:3])})"
+        signs = {*self.fitting(labels), *([] if addressed is None else [addressed])} or {UNNAMED}
+        if len(sites := sorted(signs.union(self._hinted(labels)))) > 1:
+            return f"({' or '.join(site or 'no name' for site in sites[:3])})"
+        if addressed and is_foreign(self.matches.get(addressed, ()), labels):
+            return f"({addressed}, against its match)"
+        return sites[0]
+
+    def has_target(self, site: str, labels: Mapping[str, str], takes_unlabelled: bool) -> bool:
+        """Whether a scrape target is the site's, if these are the routes of all that share its Prometheus.
+
+        With `takes_unlabelled`, the list is known to be the site's own, as `?site=` says of a request.
+        """
+        match = self.matches[site]
+        if fitting := self.fitting(labels):
+            return fitting == [site]
+        return holds(match, labels) or ((takes_unlabelled or not site) and not is_foreign(match, labels))
 
     def whole_id(self, name: str | None, site: str) -> str | None:
         if not name:
@@ -75,22 +107,50 @@ class SiteRoutes:
             if addressed:
                 if (prefixed := with_prefix(HASHER, body, prefix_of(addressed).encode())) is not None:
                     return index.rows_of_lines(prefixed)
-            elif not self.named or lack_prefixes(HASHER, body, self._hashed_names):
+            elif not self.named and not self.matches[UNNAMED]:
+                return self._marked(index.rows_of_lines(body), ())
+            elif lack_prefixes(HASHER, body, self._hashed_names):
                 return index.rows_of_lines(body)
         for event in (events := parse_lines(body)):
             if event.signal in of_sites:
                 event.tenant = STAND_IN
         self.give_whole_ids(events, addressed)
-        return index.rows(events)
+        return self.rows_of_events(index, events)
 
     def give_whole_ids(self, events: Iterable[Event], addressed: str | None) -> None:
         """Changes plain events in place."""
         whole_id = self.whole_id
         for event in events:
-            site = addressed or UNNAMED
-            if labels := event.labels:
-                site = self.site_for(labels, addressed)
-                if site in self.named and is_foreign(self.matches[site], labels):
-                    site = f"({site}, against its match)"
+            site = self.site_for(event.labels, addressed)
             event.service, event.host = whole_id(event.service, site), whole_id(event.host, site)
             event.tenant = whole_id(event.tenant, site)
+
+    def rows_of_events(self, index: SeriesIndex, events: Sequence[Event]) -> Rows:
+        """Of plain events that have whole ids. No signal reads those that are another cluster's."""
+        foreign = {
+            row
+            for row, event in enumerate(events)
+            if event.labels
+            and is_foreign(self._match_at(event.service or event.host or event.tenant), event.labels)
+        }
+        ignored = sum(index.routing.is_read(events[row].signal) for row in foreign)
+        return replace(self._marked(index.rows(events, unread=foreign), events), ignored=ignored)
+
+    def _match_at(self, whole_id: str | None) -> Match:
+        """A series that fits no one site has none."""
+        name = whole_id or ""
+        return () if name.startswith("(") else self.matches[site_of(name, self.named)]
+
+    def _marked(self, rows: Rows, events: Sequence[Event]) -> Rows:
+        """Gives plain rows their clusters' marks. It needs their `events` only if some site has a match."""
+        marks = np.zeros_like(rows.series)
+        for detail in rows.details:
+            if (labels := detail.labels) and not (detail.is_unread or _CLUSTER_LABELS.isdisjoint(labels)):
+                match: Match = ()
+                if events:  # A copy has no event, but always has its names.
+                    names = detail.key[1:] if detail.key else _subjects_of(events[detail.row])
+                    match = self._match_at(next(filter(None, names), None))
+                marks[detail.row] = mark_under(match, labels)
+        if rows.kinships is None or not marks.any():
+            return rows
+        return replace(rows, kinships=rows.kinships | provenance.of_marks(marks))

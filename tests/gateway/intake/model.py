@@ -176,4 +176,4 @@ def _ignore(*_):
     pass
 
 
-NOTHING_UNMATCHED = SimpleNamespace(count_matched=_ignore, suspect=_ignore, suspect_packed=_ignore)
+NOTHING_UNMATCHED = SimpleNamespace(count_matched=_ignore, suspect=_ignore, suspect_packed=_ignore, ignored=0)

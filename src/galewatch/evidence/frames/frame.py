@@ -79,6 +79,8 @@ class Rows(msgspec.Struct, frozen=True):
     """Each row's: see `targets.py`. None if all are 0."""
     stated: StatedSeries | None = None
     """With this, its frame lists the rows that may need names."""
+    ignored: int = 0
+    """How many events a signal would read, but for their site's `match`. No part of the frame."""
 
     def encoded_details(self) -> bytes:
         """All of them, as one list."""

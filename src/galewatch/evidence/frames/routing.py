@@ -98,6 +98,10 @@ class SignalRouting:
             return name if self.numbered(name) else ""
         return next((one for one in self.readers_of(name, {}, None) if self.numbered(one)), name)
 
+    def is_read(self, name: str) -> bool:
+        """Whether a signal reads some events of this name."""
+        return name in self._signals or name in self.routed
+
     def readers_of(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
         signals = self._readers.of(name, labels, text)
         if name in self._renamed:
@@ -109,7 +113,7 @@ class SignalRouting:
         """Each still has its original's row. It also takes the series from each original that is not read."""
         copies = []
         for at, detail in enumerate(details):
-            if not detail.key or (name := detail.key[0]) not in self.routed:
+            if detail.is_unread or not detail.key or (name := detail.key[0]) not in self.routed:
                 continue
             signals = self.readers_of(name, detail.labels or {}, detail.text)
             if name in self._signals and name not in signals:

@@ -43,7 +43,7 @@ class SiteOrders:
         controls.sites_changed_at = self._clock.position
         if old is None or old.inventory != site.inventory:
             self._start_source(site)
-        self._assign_kubeconfigs()
+        self._assign_kubeconfigs(site.name)
 
     def check_setting(self, order: records.Setting) -> None:
         """Refuses any other setting that would leave the site with no name at odds with the rest."""
@@ -65,13 +65,13 @@ class SiteOrders:
         if name == "inventory":
             self._start_source(self._controls.site(UNNAMED))
         if name in ("inventory", "actuator"):
-            self._assign_kubeconfigs()
+            self._assign_kubeconfigs(UNNAMED)
 
     def follow_founding(self) -> None:
         """Call it once the founding settings are in. Their source counts as unread until it is first read."""
         if self._controls.setting("inventory"):
             self._controls.sources[UNNAMED] = SourceState(Moment(0.0, 0.0))
-        self._assign_kubeconfigs()
+        self._assign_kubeconfigs(UNNAMED)
 
     def follow(self, order: records.Follow) -> None:
         controls = self._controls
@@ -100,7 +100,7 @@ class SiteOrders:
         controls = self._controls
         check_site(site, sites := controls.all_sites)
         by_name = {other.name: other for other in sites} | {site.name: site}
-        served = sites_by_kubeconfig(by_name.values())
+        served = sites_by_kubeconfig(by_name.values(), controls.kubeconfig_sites, site.name)
         for actuator in [*actuators, site.actuator] if site.name else actuators:
             if kubeconfig := kubeconfig_of(actuator):
                 name = served.get(kubeconfig, UNNAMED)
@@ -114,5 +114,6 @@ class SiteOrders:
         else:
             self._controls.sources.pop(site.name, None)
 
-    def _assign_kubeconfigs(self) -> None:
-        refill(self._controls.kubeconfig_sites, sites_by_kubeconfig(self._controls.all_sites))
+    def _assign_kubeconfigs(self, ordered: str) -> None:
+        served = self._controls.kubeconfig_sites
+        refill(served, sites_by_kubeconfig(self._controls.all_sites, served, ordered))

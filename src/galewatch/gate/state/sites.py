@@ -4,6 +4,7 @@ The settings `inventory`, `prometheus`, `actuator` and `match` make the site wit
 """
 
 import contextlib
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 from operator import attrgetter
@@ -25,6 +26,7 @@ from galewatch.policy.sites.names import SITES_MAX, UNNAMED, in_words
 
 ROLE = "site"
 SOURCE_UNREAD_S_MAX = 60.0
+TARGETS_PATH = "/api/v1/targets"
 
 
 class SiteFields(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -112,6 +114,12 @@ def share_a_store(site: Site, other: Site) -> bool:
     return bool(site.prometheus) and _store(site.prometheus) == _store(other.prometheus)
 
 
+def reads_the_source_of(other: Site, site: Site) -> bool:
+    """Whether `other` queries or discovers from the Prometheus whose targets are the inventory of `site`."""
+    server = _store(site.inventory)
+    return bool(site.inventory) and server in (_store(other.inventory), _store(other.prometheus))
+
+
 def same_source(other: str) -> InvalidInput:
     return InvalidInput(
         f"{in_words(other)} has the same `inventory` and `match`, so each subject would be listed twice"
@@ -160,19 +168,26 @@ def _kubeconfig_of(setting: str) -> str | None:
     return str(path) if path else None
 
 
-def sites_by_kubeconfig(sites: Iterable[Site]) -> dict[str, str]:
-    """Says which site each kubeconfig serves, unless that is the site with no name.
+def sites_by_kubeconfig(sites: Iterable[Site], before: Mapping[str, str], ordered: str) -> dict[str, str]:
+    """Says which site each kubeconfig serves after an order about the site `ordered`. Like `before`, it
+    leaves out those of the site with no name.
 
-    It is the site that is discovered through it, or else the one that has it as its actuator. Among several,
-    the earliest keeps it, so a mistake in one site's setting takes nothing from another.
+    A kubeconfig serves a site that is discovered through it. Otherwise it passes to a site only by that
+    site's own order, and only if its present site no longer names it. So no edit hands it to a third party.
     """
-    served: dict[str, str] = {}
-    by_age = sorted(sites, key=attrgetter("since"))
-    for field in "inventory", "actuator":
-        for site in by_age:
-            if kubeconfig := kubeconfig_of(getattr(site, field)):
-                served.setdefault(kubeconfig, site.name)
-    return {kubeconfig: name for kubeconfig, name in sorted(served.items()) if name}
+    discovered, acting = defaultdict[str, list[str]](list), defaultdict[str, list[str]](list)
+    for site in sorted(sites, key=attrgetter("since")):
+        for names, setting in (discovered, site.inventory), (acting, site.actuator):
+            if kubeconfig := kubeconfig_of(setting):
+                names[kubeconfig].append(site.name)
+    served = {}
+    for kubeconfig in sorted(discovered.keys() | acting.keys()):
+        name, claimants = before.get(kubeconfig, UNNAMED), discovered[kubeconfig] or acting[kubeconfig]
+        if name not in claimants and (discovered[kubeconfig] or ordered in claimants):
+            name = claimants[0] if discovered[kubeconfig] else ordered
+        if name:
+            served[kubeconfig] = name
+    return served
 
 
 def _source(inventory: str | None) -> str | None:
@@ -186,5 +201,5 @@ def _store(prometheus: str | None) -> object:
     """Two logins at one address may see the same series, so credentials tell no stores apart."""
     with contextlib.suppress(ValueError):
         url = URL(address_of(prometheus or ""))
-        return url.host, url.port, url.path.rstrip("/")
+        return url.host, url.port, url.path.rstrip("/").removesuffix(TARGETS_PATH)
     return prometheus

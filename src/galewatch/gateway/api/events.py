@@ -21,7 +21,7 @@ from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.provenance import count_copies
 from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
 from galewatch.gateway.api.scan import count_whole, read_labels
-from galewatch.gateway.api.site_parameter import named_site
+from galewatch.gateway.api.site_parameter import UnknownSite, asked_site, check_known, named_site
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
@@ -75,7 +75,7 @@ async def post_events(request: web.Request) -> web.Response:
     intake.crowding.admit(producer, began := time.monotonic())
     body = await read_body(request, BODY_BYTES_MAX)
     intake.crowding.arrived(producer, began, arrived_at := time.monotonic())
-    bits, site = NUMBER_BITS.get(media_type_of(request)), await named_site(request)
+    bits, site = NUMBER_BITS.get(media_type_of(request)), await asked_site(request)
     seed = xxhash.xxh3_64_intdigest(site.encode()) if site else 0
     digest = xxhash.xxh3_64_intdigest(body, seed) if producer else 0
 
@@ -87,20 +87,21 @@ async def post_events(request: web.Request) -> web.Response:
         if backend.names.is_stuck and not is_current:
             basis = msgspec.structs.replace(basis, names_time=math.inf)
         try:
+            check_known(backend, site)
             with index.spelling_out() if basis.is_ageless else contextlib.nullcontext():
                 if columns:
                     inherited = backend.settings.controls.inherited_series
                     rows = columns.rows(index, _tagged(backend, basis.generation), inherited)
                     if site:
                         backend.sites.of_series.check(index, rows.series, site)
-                elif backend.configured and (backend.settings.controls.sites or index.routing.of_sites):
+                elif backend.configured:
                     rows = backend.sites.routes.rows_of_lines(index, body, site)
                 else:
                     rows = index.rows_of_lines(body)
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
                 raise Outdated(str(error)) from None
-            if isinstance(error, Refusal) and (stored := await first_answer(basis)):
+            if isinstance(error, Refusal | UnknownSite) and (stored := await first_answer(basis)):
                 return stored
             raise
         if not len(rows.series):

@@ -169,6 +169,8 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
     yield _counter("events_stored", "Events acknowledged by this machine.", events_stored)
     meaning = "Events of a declared signal whose subject is not in the inventory."
     yield _counter("unmatched_events", meaning, status.unmatched.events)
+    meaning = "Events of a declared signal that the setting `match` gives to another cluster."
+    yield _counter("ignored_events", meaning, status.unmatched.ignored)
     if status.fewest_copies is not None:
         meaning = "The disks in touch that hold the rarest acknowledged entry."
         yield _gauge("log_fewest_copies", meaning, status.fewest_copies)

@@ -31,7 +31,7 @@ _LONG_PATIENCE_S = 10.0
 
 Counts = dict[tuple[str, ...], float]
 """Numbers that only rise, by a name and its labels."""
-_UNMATCHED = ("unmatched",)
+_UNMATCHED, _IGNORED = ("unmatched",), ("ignored",)
 
 
 class SiblingReport(msgspec.Struct, frozen=True):
@@ -106,7 +106,8 @@ class Siblings:
         own = self._unmatched.view(with_examples)
         others = [self.tally.newest[number].unmatched for number in self._missed_reports]
         events = own.events + int(self.tally.counts.get(_UNMATCHED, 0))
-        return joined([own, *others], events, with_examples)
+        ignored = own.ignored + int(self.tally.counts.get(_IGNORED, 0))
+        return joined([own, *others], events, with_examples, ignored)
 
     async def scrapers(self) -> ScrapersView:
         """The machine's, as `unmatched` is."""
@@ -158,7 +159,7 @@ class Siblings:
         starts_over = True
         while True:
             view, ours = self._unmatched.view(with_examples=True), self.ups.take(0, _UPS_AT_ONCE)
-            counted = counts() | {_UNMATCHED: view.events}
+            counted = counts() | {_UNMATCHED: view.events, _IGNORED: view.ignored}
             scrapers = self._scrapers.view(time.monotonic())
             report = SiblingReport(
                 self._local_machine.number, self._started_at, counted, view, ours, starts_over, scrapers

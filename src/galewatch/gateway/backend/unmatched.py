@@ -61,6 +61,8 @@ class UnmatchedView(msgspec.Struct):
     """That have sent lately, counted up to 1,000."""
     examples: list[Example]
     """Those that have lasted the longest. Only for a token that may read."""
+    ignored: int = 0
+    """The events since it started that a signal would have read, but that `match` gave to another cluster."""
 
 
 class _Balance(msgspec.Struct):
@@ -78,6 +80,7 @@ class Unmatched:
     def __init__(self) -> None:
         self.events = self.last_reviewed = 0
         """The second counts the names that the last review looked up."""
+        self.ignored = 0
         self._suspects = defaultdict[str, Counter[Name]](Counter)
         """Unknown to the gateway's copy of the names, which may be a moment old."""
         self._packed = Counter[bytes]()
@@ -165,10 +168,10 @@ class Unmatched:
 
     def view(self, with_examples: bool) -> UnmatchedView:
         examples = _longest_lasting(self._recent) if with_examples else []
-        return UnmatchedView(self.events, min(len(self._recent), SHOWN_MAX), examples)
+        return UnmatchedView(self.events, min(len(self._recent), SHOWN_MAX), examples, self.ignored)
 
 
-def joined(views: list[UnmatchedView], events: int, with_examples: bool) -> UnmatchedView:
+def joined(views: list[UnmatchedView], events: int, with_examples: bool, ignored: int = 0) -> UnmatchedView:
     """Of a machine's gateways. One series may come to several, so `series` is the least that is certain."""
     by_name: dict[str, Example] = {}
     for one in (example for view in views for example in view.examples):
@@ -179,7 +182,7 @@ def joined(views: list[UnmatchedView], events: int, with_examples: bool) -> Unma
             max(seen.last_seen, one.last_seen),
         )
     series = max(len(by_name), *(view.series for view in views))
-    return UnmatchedView(events, series, _longest_lasting(by_name.values()) if with_examples else [])
+    return UnmatchedView(events, series, _longest_lasting(by_name.values()) if with_examples else [], ignored)
 
 
 def _longest_lasting(examples: Iterable[Example]) -> list[Example]:

@@ -189,6 +189,7 @@ class Intake:
         backend.unmatched.count_matched(backend.names.index.catalog, rows.series)
         backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         backend.unmatched.suspect_packed(rows.packed_unmatched)
+        backend.unmatched.ignored += rows.ignored
         return verdict
 
     async def store_patch(

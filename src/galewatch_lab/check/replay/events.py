@@ -116,14 +116,14 @@ class Events:
             evidence.deploys.forget_readings(owner.id)
         else:
             evidence.deploys.note_sample(owner.id, series.newest)
+        if variant and evidence.note_cluster(subjects[0], self._log.labels[variant]):
+            self._owe_once(Check.CLUSTER_PAGES, time, "two_clusters")
+            self._reviews.soon(subjects)
         if self._scrapes.requests and (request := self._scrapes.request_at(position)):
             taken = self._scrapes.hear(request, sample, series, subjects[0])
             self._agenda.at(
                 position, Step.COUNT, lambda: self._reviews.soon(self._scrapes.after_sample(sample))
             )
-            if evidence.note_cluster(subjects[0], self._log.labels[variant]):
-                self._owe_once(Check.CLUSTER_PAGES, time, "two_clusters")
-                self._reviews.soon(subjects)
             if taken is None:
                 return
             ts, may_lapse = taken[3], not self._scrapes.is_resolved(number, variant)
