@@ -90,7 +90,7 @@ def test_a_hold_covers_the_pod_that_an_order_puts_on_another_host(cluster):
     cluster.send(samples("crashes", 1, service="s20", host="h20", instance="a", labels={"pod": "a"}))
     eventually(lambda: "hold" in decided(cluster, "replace"), "the agent to be blocked")
     ran = galewatch(cluster, "act", "replace", "s20", "--param", "instance=a", "--param", "host=h21")
-    assert ran.code == 1 and "its samples come from h20" in ran.err
+    assert ran.code == 2 and "its samples come from h20" in ran.err
     ok(cluster, "release", "h20")
 
 
