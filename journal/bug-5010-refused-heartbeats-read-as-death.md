@@ -25,7 +25,7 @@
 
 **What was built.** A *channel* is a token and a route. Under a policy with a `silent_for_s`, each gateway logs a `heartbeats` record with the targets whose heartbeats have newly come by each channel, and the channels that it holds back. The dealer keeps the first, and adds the targets that are held up to each survey. `FleetSurveyor.silent_since` is the one place that reads them: such a target cannot fire until a whole `silent_for_s` after it was last held up.
 
-- Every 503 is noted where errors become answers, so no route and no cause is left out. The hold lasts until that sender is stored again, or for as long again as it has been refused, up to a minute, since it may be backing off.
+- Every refusal is noted where errors become answers, so no route and no cause is left out. The first version noted only 503s, but an expired or revoked token, or one bad line in each batch, silences hosts just as well. A 400 whose sound records were stored does not count. The hold lasts until that sender is stored again, or for as long again as it has been refused, up to a minute, since it may be backing off.
 - A sender whose requests only wait is held back once it has fallen a quarter of the `silent_for_s` behind its own best. A scrape's burst that waits for 50 ms must not restart the count.
 - A gateway that is cut off, hung or dead can log nothing. So while it takes heartbeats, each record promises the next. A target is held up while every gateway that has lately taken its heartbeats is overdue. With "any" in place of "every", one dead machine behind a balancer would have held up the whole fleet.
 - The first version took a gateway's health from its machine's workers. That missed a gateway that hangs alone, and held targets up for a worker that only crashed.
@@ -33,6 +33,9 @@
 
 **Tests.** `tests/runbooks/test_held_up_heartbeats.py` runs the real gateways' part against a gate and five replicas, with a seeded property: only dead hosts are acted on, and all of them are in the end. `test_a_sender_that_has_had_its_share_of_text_may_still_send_all_else` is in `tests/gateway/intake/test_admission.py`.
 On real clusters, no heartbeat was refused beside the logs, and no host was power-cycled with a sender 118 s behind (load average 121).
+In another run one sender's gateway was frozen, a second sender's logs were refused, and a third's token was revoked. A dead host of the second was power-cycled during the freeze, one of the first after it, and no other.
+
+**The checker** no longer requires a silence to fire while it is held up (`check/evidence/holdups.py`). Only a log with `heartbeats` records is judged otherwise than before. It does not yet forbid such a silence to fire.
 
 **Cost.**
 
@@ -41,6 +44,6 @@ On real clusters, no heartbeat was refused beside the logs, and no host was powe
 - Text that is past its share in `/v1/events` is now parsed before it is refused.
 - A worker that holds the whole fleet takes its own surveys, so it may reason about a silence that the gate does not count.
 
-**What remains** is bug 5381. A sender that changes its token while it is being refused is on a channel by which no heartbeat has come. And a gateway of this release can log nothing until its gates have taken over.
+**What remains** is bug 5381. A sender that changes its token while it is being refused is on a channel by which no heartbeat has come. A gateway knows a revoked token's name only if it was running while that token was good. A connection that is turned away before its request is read names no token at all.
 
 A later release that rebuilds the state from marks must give `heartbeats` records to `Holdups.hear`, as the dealer does.

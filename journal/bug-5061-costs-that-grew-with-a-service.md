@@ -16,6 +16,8 @@
 | Pods that pass on their addresses | Each patch rebuilt the departed | 27 | 9.4 |
 | Unready pods whose hosts go down | Each patch looked up every unready host of the fleet | 39 | 9.5 |
 
+`tests/gate/deploys/test_wide_ledgers.py` requires the same seals with no ledger open and across restarts, and the same deploys with no notice passed over. A wrong guess in the scenes themselves: at first they numbered events by the founding inventory, so services that joined later took a cheaper path. The table is from those, and the test passes on both.
+
 Reading found one that no count of lines shows: a calm move searched a tuple for each pod that left.
 
 **The fix for samples.** An [open ledger](bug-5060-scale-in-stalled-decisions.md) keeps changed periods beside its tuple, and puts them in together when it is next read in full. The first idea was to do that at every read. But each bad sample of a new pod reads the ledger to bring its review forward, so samples of old and new pods in turn would still have copied it each time. Those callers now read an `outline`, which leaves the periods alone.

@@ -28,7 +28,7 @@ UNHEARD = (
 )
 HELD_UP = (
     "{subject} has sent no {signal} in time, but Galewatch is refusing or delaying requests with its sender's"
-    " token, or the machine that took them is out of touch. So its silence leads to no action until they get"
+    " token, or the gateway that took them is out of touch. So its silence leads to no action until they get"
     " in. Give heartbeats a token of their own, and several machines to send to. If it is dead, act by hand"
 )
 UNDO_IN_DOUBT = (
