@@ -1,9 +1,11 @@
 """Measures how much of the time a stage, such as a shard or a worker, has work to do.
 
 CPU time would not tell. A thread whose machine loses half of its time to a hypervisor is full at half a core.
-So a stage times its waits for new work instead, and all the rest counts as busy.
+So a stage times its waits for new work instead, and all the rest counts as busy. A wait can be drawn out in
+the same way, so it sets alarms, and the time by which those ring late is not idle either.
 """
 
+import asyncio
 import time
 from bisect import bisect_right
 from collections.abc import Awaitable
@@ -17,6 +19,7 @@ Reading = tuple[float, float]
 RECENT_S = 1.0
 KEPT_S, GAP_S = 30.0, 0.1
 """Readings are kept for the first, and about the second apart."""
+ALARM_GAP_S_MIN = 0.02
 
 
 class IdleHistory:
@@ -60,15 +63,25 @@ class IdleClock:
         self._idle_s, self._history = 0.0, IdleHistory()
         self._asleep_s_before: float | None = None
         """What `_asleep_s` gave when the present wait began."""
+        self._on_time_s = 0.0
+        """How long the present wait would have lasted at its next alarm, had none been late."""
+        self._alarm: asyncio.TimerHandle
 
     async def wait(self, for_work: Awaitable[Result]) -> Result:
         self._history.add(self.reading())
-        self._asleep_s_before = _asleep_s()
+        self._asleep_s_before, self._on_time_s = _asleep_s(), 0.0
+        self._set_alarm()
         try:
             return await for_work
         finally:
+            self._alarm.cancel()
             self._history.add(reading := self.reading())
             self._idle_s, self._asleep_s_before = reading[1], None
+
+    def _set_alarm(self) -> None:
+        """The gaps grow, so that a stage with nothing to do seldom wakes."""
+        self._on_time_s += (gap_s := max(ALARM_GAP_S_MIN, self._on_time_s / 2))
+        self._alarm = asyncio.get_running_loop().call_later(gap_s, self._set_alarm)
 
     def add(self, polled_s: float) -> None:
         """Counts a wait in which the thread did not sleep."""
@@ -76,7 +89,7 @@ class IdleClock:
 
     def reading(self) -> Reading:
         waited_s = 0.0 if self._asleep_s_before is None else max(0.0, _asleep_s() - self._asleep_s_before)
-        return time.monotonic(), self._idle_s + waited_s
+        return time.monotonic(), self._idle_s + min(waited_s, self._on_time_s)
 
     def busy_share(self, span_s: float) -> float:
         self._history.add(self.reading())

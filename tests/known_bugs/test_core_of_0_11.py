@@ -11,8 +11,6 @@ from yarl import URL
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import Unavailable
-from galewatch.gateway.intake.window import BUSY
-from galewatch.idleness import IdleClock
 from galewatch.replica.server.feeder import Feeder
 from galewatch.replica.server.feeding.shares import WorkerShare
 from tests.cluster import running_cluster
@@ -84,23 +82,3 @@ def test_5205_an_executor_makes_no_call_within_a_retry_after(has_restarted):
     if has_restarted:
         scene.executors[0] = scene.executor(0)
     assert not scene.run(lambda *_: Outcome.DONE, seconds=1.9).calls("execute")
-
-
-@with_control("is_throttled", False, True, "5206: time without the processor counts as idle")
-def test_5206_a_worker_that_spends_its_waits_on_reading_its_backlog_is_busy(is_throttled):
-    """Under a quota, 10 ms of work take 400. The loop never sleeps."""
-
-    async def read_backlog():
-        clocks["wall"] += 0.4
-        clocks["thread"] += 0.01 if is_throttled else 0.4
-
-    async def busy_share():
-        clock = IdleClock()
-        for _ in range(10):
-            await clock.wait(read_backlog())
-        return clock.busy_share(2)
-
-    clocks = {"wall": 0.0, "thread": 0.0}
-    stand_in = mock.Mock(monotonic=lambda: clocks["wall"], thread_time=lambda: clocks["thread"])
-    with mock.patch("galewatch.idleness.time", stand_in):
-        assert asyncio.run(busy_share()) >= BUSY

@@ -7,7 +7,8 @@ from collections import Counter
 import pytest
 
 from galewatch.gate import api
-from galewatch.gateway.intake.progress import FoldWatcher
+from galewatch.gateway.intake.progress import FoldWatcher, Progress
+from galewatch.replica.api import ABSORBED
 from galewatch.wire.rpc import NotSent
 from tests.gateway.intake.model import SkippingSelector, on_virtual_time
 from tests.gateway.intake.test_shares import StuckGates
@@ -73,3 +74,21 @@ def test_two_zones_are_not_asked_while_the_others_are_quick():
 
 def test_zones_that_were_all_down_are_awaited_again_once_they_are_up():
     assert Zones([DOWN] * 5).probe(4, then=[0.3] * 5)[-1] == (0.3, 0)
+
+
+def test_a_feeder_that_does_not_answer_shows_no_time_to_spare():
+    class IdleGatesWithNoFeeders(Zones):
+        async def _call(self, zone, method, entry, timeout_s):
+            if method is ABSORBED:
+                raise NotSent("refused")
+            return 0.1
+
+    async def scene():
+        running = asyncio.create_task((watcher := FoldWatcher(zones)).run())
+        await asyncio.sleep(0.5)
+        progress = await watcher.ask([(1, 0.0)])
+        running.cancel()
+        return progress
+
+    zones = IdleGatesWithNoFeeders([0] * 5)
+    assert on_virtual_time(zones.clock, scene()) == Progress(1, 0, busy_share=1.0)

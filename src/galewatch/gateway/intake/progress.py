@@ -155,7 +155,8 @@ class FoldWatcher:
             self._beats_asked[zone].discard(beat)
 
     async def _await_workers(self, zone: int, index: int, stored_at: float) -> float:
-        """Returns how busy they were. A zone whose feeder is down goes by its gate alone."""
+        """Returns how busy they were. A zone whose feeder is down is as far as its gate, but shows no time to
+        spare: a feeder that is starved of the processor looks the same."""
         asked_at = time.monotonic()
         try:
             return await self._link(zone, Port.REPLICAS).call(
@@ -164,7 +165,7 @@ class FoldWatcher:
         except Unavailable as error:
             if not _is_down(error, asked_at):
                 raise
-            return 0.0
+            return 1.0
 
     def _next_wanted(self, zone: int) -> tuple[int, int] | None:
         """Returns the first beat that the zone has yet to be asked about, if any, and its last index."""
