@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `Query._own_up` adds the match to `up`, so no target seems down. Nothing checks that a feeding target has an `up` at all.
 
-**State.** Open. `test_5228_*` in `tests/known_bugs/test_connectors.py` is expected to fail.
+**Fix.** That of [bug 5014](bug-5014-an-undo-with-no-recovery.md#when-no-up-can-vouch-for-a-sum). The series match no `up` under the `match`, so the undo pages and waits for a person. Reading `up` without the `match` was not built, since another cluster may have a target of the same `job` and `instance`.
+
+**Test.** `test_an_up_that_the_match_setting_hides_vouches_for_nothing`. **Cost.** Put the match's label on the targets to keep such undos automatic.

@@ -142,9 +142,9 @@ def ask(request, tmp_path_factory):
         yield ask
 
 
-def play(ask, story, policy=POLICY):
+def play(ask, story, policy=POLICY, match=()):
     site = Site(policy % (story.of, story.text, story.of, story.of))
-    query, shift = Query.all_of(site.policy_in_force)["cpu"], site.time - START
+    query, shift = Query.all_of(site.policy_in_force, match)["cpu"], site.time - START
     reader = SeriesReader(site.policy_in_force, Directory())
     for now in range(START + 1, START + 15 * SCRAPES, 15):
         site.run_until(now + shift)
@@ -210,6 +210,12 @@ def test_a_pushed_recording_rule_supports_an_undo_only_if_it_is_one_targets(targ
         site.send_rows(decode_remote_write(body, reader, RuleDetector()).rows(site.series, Directory()))
     assert (undone_at(site) is not None) == bool(target)
     assert [page.key for page in site.pages] == ([] if target else ["unsettled under throttle"])
+
+
+@pytest.mark.parametrize("fate", ["its exporter stays down", "it recovers"])
+def test_an_up_that_the_match_setting_hides_vouches_for_nothing(ask, fate):
+    site = play(ask, Story(list(FATES).index(fate)), match=("tenant=t",))
+    assert undone_at(site) is None and "lost cpu" in [page.key for page in site.pages]
 
 
 def test_only_the_targets_that_the_match_setting_chooses_are_named(ask):
