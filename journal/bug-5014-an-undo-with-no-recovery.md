@@ -33,9 +33,10 @@ A host sent three bad samples and no other. Retracting them left the row in the 
 A recording rule summed a tenant's pods. The noisy pod's exporter failed, the sum fell, and the tenant was unthrottled. The check of targets found none that was down, because it found none at all. The same held for federated series, and for a `match` that `up` does not meet (bug 5228).
 
 **Fix.** While a value is bad, the query also asks whether any series under it matches no `up`. If so, and an undo reads the signal, healthy values count as missing, `lost` pages, and a person retracts the fault or undoes the action. A rule that remote write sends is known by the `:` in its name: its condition clears, its undo waits, and `unsettled under KIND` pages. `doctor` names both sorts beforehand.
+The first version held only while some target was down, because the fold looks only at values that carry such labels, and every scene had a target down. The test for bug 5228 showed that, so now each value of such a sum is labelled.
 Letting such a sum clear while no target at all is down was not built: a federating server's `up` says nothing of its leaves.
 
-**Tests.** `tests/runbooks/test_sums_over_pods.py`. **Cost.** These undos are no longer automatic. A bad value costs one more read of each summed selector and of `up`. A rule with no `:` in its name that the query does not aggregate is taken for a plain series.
+**Tests.** `tests/runbooks/test_sums_over_pods.py`. **Cost.** These undos are no longer automatic. A bad value costs one more read of each summed selector and of `up`. Each value of such a sum takes a step of Python in the fold, as it did before whenever any target was down. A rule with no `:` in its name that the query does not aggregate is taken for a plain series.
 
 ## Stored logs
 

@@ -63,6 +63,8 @@ DEFAULT_SCRAPE_S = 60.0
 _SUBQUERY = re.compile(r"\[\d+ms:")
 """As `written` spells one."""
 _UNTAGGED = ALL.without([TAG])
+_UNTRACED = "-"
+"""In place of a healthy value's targets. The fold can pass over only a value that has some such label."""
 _LAST = 1e10
 """It is greater than any date."""
 
@@ -387,6 +389,8 @@ class Query(NamedTuple):
             measurement.labels[TARGETS] = sum_targets.as_label(feeders.of(own), len(bad))
             if any(grouping.of(own) in found for grouping, found in unvouched):
                 measurement.labels[TARGETS] = NO_UP
+        for measurement in measured if answers and self.needs_ups else ():
+            measurement.labels.setdefault(TARGETS, _UNTRACED)
 
     def _dated(self, own: list[Measurement], dates: _Dates, asked_at: float) -> list[Measurement]:
         answered_as_of = max(dates[NOW].values(), default=asked_at)
