@@ -14,7 +14,7 @@ A leaver that is sound still goes by way of six. Its vote may be one of the only
 | Joint consensus | It is a new kind of entry, which 0.10.0 cannot read, for the same result |
 | Remove a lost member at once, and add the learner when it is ready | Four voters survive only one more death, for the whole copy, and a member that returns would be of no use |
 
-**Beside 0.10.0.** The step with four voters has the same fields as before. By reading, a leader of 0.10.0 that inherits it promotes the learner once that answers, and finishes. A replacement that 0.10.0 left at six voters is finished as it always was.
+**Beside 0.10.0.** The step with four voters has the same fields as before. A leader of 0.10.0 that inherits it promotes the learner once that answers, and finishes. If the learner has died by then, that leader stays at four voters. A replacement that 0.10.0 left at six voters is finished as it always was.
 
 **What is left.** For one round trip there are four voters. If a third member dies just then while the leaver comes back, the log waits for one of the dead. Any order of single steps has such a moment, and this one needs three members down in turn.
 
