@@ -7,4 +7,19 @@
 
 **Cause.** `post_token` also looks for a receipt of the request with `operate` read as `admin`, in case it repeats one from before an upgrade from 0.9.0. Nothing checks that the receipt is that old.
 
-**Status.** Open. Its test in `tests/known_bugs/test_core_of_0_11.py` is expected to fail.
+**Options.** Today's `admin` grant and 0.9.0's `operate` grant are the same record on purpose, so the record cannot tell.
+
+| option | verdict |
+|---|---|
+| Drop the second look | Not built. A request that 0.9.0 took would again bring back a revoked token after the upgrade. |
+| Derive today's admin tokens differently | Not built. Admin tokens of 0.10.0 would still match, and two gateways would make two tokens of one request in mid-upgrade. |
+| **Count the receipts that are there when the gates leave 0.9.0's rules** | Chosen. Receipts are kept in order, so one number says which are that old. |
+
+**Fix.** The ledger notes that number in `receipts_of_0_9`, and the second look goes only through those receipts.
+The first version noted it at the hand-over. A gateway that had read the table just before never saw it, so it is now kept up for as long as the old rules last.
+A snapshot that 0.10.0 wrote lacks the number. A request from 0.9.0's time then counts as new, as it did in 0.10.0, and gets no more than it asks for.
+An `admin` token that this release makes in the seconds before its gates take over from 0.9.0 is counted among the old ones.
+
+**Test.** `test_a_request_for_an_operator_repeats_only_one_that_0_9_0_took`, in `tests/formats/test_tokens_across_upgrades.py`, upgrades a real 0.9.0 and a real 0.10.0.
+
+**Cost.** One number in the ledger's snapshot, and for each new token a pass over at most 40,000 old receipts.

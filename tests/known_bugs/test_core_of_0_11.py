@@ -1,10 +1,8 @@
 """What a tester of the core found before 0.11.0: journal/tests/0.11.0-core.md."""
 
 import asyncio
-import json
 from unittest import mock
 
-import pytest
 from aiohttp import test_utils, web
 from yarl import URL
 
@@ -13,15 +11,8 @@ from galewatch.actuators.webhook import Webhook
 from galewatch.errors import Unavailable
 from galewatch.replica.server.feeder import Feeder
 from galewatch.replica.server.feeding.shares import WorkerShare
-from tests.cluster import running_cluster
 from tests.executor.test_core import OLD, Scene
-from tests.known_bugs.staging import given, with_control
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("core")) as running:
-        yield running
+from tests.known_bugs.staging import with_control
 
 
 @with_control("is_closed", False, True, "5201: a feeder counts only the workers whose shares are open")
@@ -37,16 +28,6 @@ def test_5201_a_zone_whose_only_worker_is_far_behind_is_not_current(is_closed):
         return True
 
     assert not asyncio.run(is_current())
-
-
-@with_control("role", "approve", "operate", "5202: the request is taken for one from before an upgrade")
-def test_5202_a_request_for_a_lesser_token_under_a_used_key_does_not_get_the_admins(cluster, role):
-    def create(role_wanted):
-        order = {"name": f"ci-{role}", "roles": [role_wanted]}
-        return json.loads(cluster.ask("POST", "/v1/tokens", order, headers={"Idempotency-Key": role})[1])
-
-    given(admins := create("admin").get("token"))
-    assert create(role).get("token") != admins
 
 
 @with_control("is_strict", False, True, "5204: each abort needs two calls in a row, and repeats the first")

@@ -3,10 +3,8 @@
 import msgspec
 
 from galewatch.gate import records
-from galewatch.log.ledger.tokens import Grant, Revoke, Right, Tokens
 from tests.gate.incidents.racks import RACKS, RackRig
 from tests.known_bugs.staging import given, with_control
-from tests.known_bugs.test_disagreements import bug
 
 
 class ListingRacks(RackRig):
@@ -17,20 +15,6 @@ class ListingRacks(RackRig):
     def take(self, output):
         super().take(output)
         self.listed += map(msgspec.json.decode, output.orders)
-
-
-@bug("3709: a revocation ends the logins that stand, and the ledger then forgets it")
-def test_3709_a_revoked_person_cannot_sign_in_again_at_once():
-    def log_in(digest):
-        tokens.obey(Grant.of("pia@example.com", digest, [Right("operate")], is_login=True, expires_s=60), 0)
-
-    tokens = Tokens()
-    log_in("first")
-    given(tokens.logins)
-    tokens.obey(Revoke("pia@example.com"), 0)
-    given(not tokens.logins)
-    log_in("second")
-    assert not tokens.logins
 
 
 @with_control("incident", 0, 1, "3710: an order for an incident is listed only under that")

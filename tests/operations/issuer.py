@@ -21,10 +21,12 @@ class Issuer:
     def __init__(self, url):
         self.url, self.key, self.key_id, self.is_up = url, new_key(), "first", True
         self.person = {"email": "pia+oncall@example.com", "groups": ["pay"]}
+        self.algorithms = ["RS256"]
         self._polls, self._authorized = 0, {}
 
     def sign(self, key=None, algorithm="RS256", **changes):
-        claims = {"iss": self.url, "aud": "galewatch", "exp": time.time() + 600} | self.person | changes
+        claims = {"iss": self.url, "aud": "galewatch", "iat": time.time(), "exp": time.time() + 600}
+        claims |= self.person | changes
         claims = {name: value for name, value in claims.items() if value is not None}
         return jwt.encode(
             claims, None if algorithm == "none" else key or self.key, algorithm, {"kid": self.key_id}
@@ -41,7 +43,7 @@ class Issuer:
                 return 200, {"issuer": self.url} | {name: f"{self.url}/{end}" for name, end in paths.items()}
             case "/keys":
                 public = jwt.algorithms.RSAAlgorithm.to_jwk(self.key.public_key(), as_dict=True)
-                return 200, {"keys": [public | {"kid": self.key_id}]}
+                return 200, {"keys": [public | {"kid": self.key_id, "alg": alg} for alg in self.algorithms]}
             case "/device":
                 return 200, {
                     "device_code": "d",

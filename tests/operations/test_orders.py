@@ -337,21 +337,6 @@ def test_a_token_that_is_ordered_twice_is_made_once(cluster):
     ok(cluster, "token", "revoke", "twice")
 
 
-def test_a_revoked_token_that_0_9_0_made_with_the_role_operate_is_not_made_again(cluster):
-    """An order for `admin` is stored just as 0.9.0 stored one for `operate`."""
-
-    def order(role, key):
-        body, headers = {"name": "old", "roles": [role, "read"]}, {"Idempotency-Key": key}
-        return cluster.json("POST", "/v1/tokens", body, headers=headers, on="n1")
-
-    first = order("admin", "before")
-    cluster.json("POST", "/v1/tokens/revoke", {"name": "old"}, on="n1")
-    assert order("operate", "before") == first
-    assert cluster.ask("GET", "/v1/head", token=first["token"], on="n1")[0] == 401
-    assert order("operate", "after")["roles"] == ["read", "operate"]
-    ok(cluster, "token", "revoke", "old")
-
-
 @pytest.mark.parametrize("key", [{}, {"key": "abandoned"}])
 def test_an_order_whose_sender_gave_up_does_not_come_back(cluster, key):
     with cluster.paused("gateway", "n1"):

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import hmac
 import re
+from functools import partial
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
@@ -36,7 +37,7 @@ from galewatch.gateway.api.orders import (
     report,
 )
 from galewatch.gateway.api.scan import entry_at
-from galewatch.gateway.backend import settings
+from galewatch.gateway.backend import logins, settings, sign_on
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import (
     BACKEND,
@@ -420,8 +421,21 @@ async def post_setting(request: web.Request) -> web.Response:
         for secret in taken:
             await _hand_out(backend, known.machines, secret)
         order = replace(order, value=value)
-    await obey(request, order)
+    await (_change_sign_on if order.name == sign_on.SETTING else obey)(request, order)
     return json_response(SettingView(order.value, order.author, order.reason))
+
+
+async def _change_sign_on(request: web.Request, order: records.Setting) -> None:
+    """The logins end first, so that no crash leaves one standing under a setting that does not give it."""
+    backend, sender, new = request.app[BACKEND], grant_of(request).digest, sign_on.parsed(order.value)
+
+    async def end_logins() -> None:
+        old = sign_on.parsed((await settings_at_head(backend)).controls.setting(sign_on.SETTING))
+        now = backend.log.clock.time()
+        await backend.tokens.amend(partial(logins.before_setting, old=old, new=new, sender=sender, now=now))
+
+    await obey(request, order, prepare=end_logins)
+    await backend.tokens.amend(partial(logins.after_setting, sender=sender))
 
 
 async def _hand_out(backend: Backend, machines: list[Machine], taken: CredentialsRequest) -> None:

@@ -1,6 +1,9 @@
 """Single sign-on: gives a person an ordinary token for an ID token. These routes need no token themselves."""
 
-import secrets
+import base64
+import contextlib
+import hmac
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -10,18 +13,17 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import report
 from galewatch.gateway.api.tokens import Token, append_change, check_members_keep_rights
-from galewatch.gateway.backend import sign_on
+from galewatch.gateway.backend import logins, sign_on
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.issuer import Issuer
+from galewatch.gateway.backend.logins import LOGIN_S
 from galewatch.gateway.backend.sign_on import NotSignedIn, SignOn
-from galewatch.gateway.http.http import BACKEND, json_response, read_json
+from galewatch.gateway.backend.tokens import KEPT_CHANGING, TRIES
+from galewatch.gateway.http.http import BACKEND, json_response, key_of, read_json
 from galewatch.log.ledger.basis import Outdated
 from galewatch.log.ledger.tokens import Grant
 
 ISSUER = web.AppKey("issuer", Issuer)
-LOGIN_S = 12 * 3600.0
-TRIES = 20
-"""At logging a grant, since each other person's login makes this gateway's copy of the tokens out of date."""
 _NOT_SET = f"this cluster has no single sign-on, since its setting `{sign_on.SETTING}` is not set"
 
 routes = web.RouteTableDef()
@@ -45,8 +47,7 @@ class Login(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def _setting(backend: Backend) -> SignOn | None:
-    text = (await settings_at_head(backend)).controls.setting(sign_on.SETTING)
-    return msgspec.json.decode(text, type=SignOn) if text else None
+    return sign_on.parsed((await settings_at_head(backend)).controls.setting(sign_on.SETTING))
 
 
 @routes.get("/v1/login")
@@ -72,20 +73,32 @@ async def post_login(request: web.Request) -> web.Response:
         if given.code and not id_token:
             id_token = await issuer.exchange(setting, given.code, given.code_verifier, given.redirect_uri)
         claims = await issuer.verified_claims(setting, id_token)
-        email = sign_on.email_in(claims)
+        email, issued_at = sign_on.email_in(claims), float(claims["iat"])
+        rights = sign_on.rights_in(claims, setting)
+        await backend.tokens.amend(
+            partial(logins.after_id_token, email=email, rights=rights, issued_at=issued_at)
+        )
+        if not rights:
+            raise web.HTTPForbidden(text=f"{email} is in no group that the setting `{sign_on.SETTING}` lists")
+        # Every copy of a request makes the same login, on whichever machine.
+        made = hmac.digest(id_token.encode(), msgspec.json.encode([key_of(request), setting]), "sha256")
+        digest = token_digest(token := base64.urlsafe_b64encode(made).decode().rstrip("="))
+        grant = Grant.of(
+            email, digest, rights, expires_s=LOGIN_S, is_login=True, author=email, key=token_digest(digest)
+        )
+        await _grant(backend, grant, issued_at)
     except NotSignedIn as error:
         raise web.HTTPUnauthorized(text=str(error)) from None
-    if not (rights := sign_on.rights_in(claims, setting)):
-        raise web.HTTPForbidden(text=f"{email} is in no group that the setting `{sign_on.SETTING}` lists")
-    digest = token_digest(token := secrets.token_urlsafe(32))
-    grant = Grant.of(
-        email, digest, rights, expires_s=LOGIN_S, is_login=True, author=email, key=secrets.token_hex(16)
-    )
-    await _grant(backend, grant)
-    return json_response(Token.of(backend.tokens.table.logins.get(digest, grant), token))
+    if await _setting(backend) != setting:  # That change may have come first, and so have missed this login.
+        await backend.tokens.amend(partial(logins.without_login, digest=digest))
+        raise Unavailable(f"the setting `{sign_on.SETTING}` changed meanwhile: sign in again")
+    if (login := backend.tokens.table.logins.get(digest)) is None:
+        raise web.HTTPUnauthorized(text="the login that this request made has ended: sign in again")
+    return json_response(Token.of(login, token))
 
 
-async def _grant(backend: Backend, grant: Grant) -> None:
+async def _grant(backend: Backend, grant: Grant, issued_at: float) -> None:
+    """The log takes the grant only while the table that it was checked against is its own."""
     await check_members_keep_rights(backend)
     for _ in range(TRIES):
         await backend.tokens.reach(await backend.log.barrier())
@@ -93,8 +106,7 @@ async def _grant(backend: Backend, grant: Grant) -> None:
             raise InvalidInput(refusal)
         if refusal is not None:
             return report(grant)
-        try:
+        logins.check_not_void(backend.tokens.table, grant.name, issued_at, backend.log.clock.time())
+        with contextlib.suppress(Outdated):
             await append_change(backend, grant, backend.tokens.basis)
-        except Outdated:
-            continue
-    raise Unavailable("the tokens kept changing: try again")
+    raise Unavailable(KEPT_CHANGING)

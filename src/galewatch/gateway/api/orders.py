@@ -55,16 +55,23 @@ def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
 
 
 async def obey(
-    request: web.Request, order: records.GateOrder, patience_s: float = 2, basis: Basis | None = None
+    request: web.Request,
+    order: records.GateOrder,
+    patience_s: float = 2,
+    basis: Basis | None = None,
+    prepare: Callable[[], Awaitable[None]] | None = None,
 ) -> OrderAnswer:
-    """Logs an order that has its key, and gives the gate's answer."""
+    """Logs an order that has its key, and gives the gate's answer.
+
+    No token changes between the last call of `prepare` and the order's place in the log.
+    """
     if not _only_restrains(order):
         if error := _from_another_history(request, order):
             return await refuse(request, order, error)
         # A new generation may still begin before the record is appended.
         basis = basis or Basis(head_of(request).latest.generation, 0)
     await check_sender_waits(request)
-    answer = await _log(request, _stamped(request, order), patience_s, basis)
+    answer = await _log(request, _stamped(request, order), patience_s, basis, prepare)
     report(order)
     return answer
 
@@ -83,13 +90,19 @@ def _stamped(request: web.Request, order: records.GateOrder) -> records.GateOrde
 
 
 async def _log(
-    request: web.Request, record: records.Record, patience_s: float = 2, basis: Basis | None = None
+    request: web.Request,
+    record: records.Record,
+    patience_s: float = 2,
+    basis: Basis | None = None,
+    prepare: Callable[[], Awaitable[None]] | None = None,
 ) -> OrderAnswer:
     """`basis` is what the record rests on, apart from its token."""
 
-    def append(tokens: Basis) -> Awaitable[OrderAnswer]:
+    async def append(tokens: Basis) -> OrderAnswer:
+        if prepare:
+            await prepare()
         both = msgspec.structs.replace(basis or tokens, tokens_index=tokens.tokens_index)
-        return request.app[BACKEND].order(record, resend=True, patience_s=patience_s, basis=both)
+        return await request.app[BACKEND].order(record, resend=True, patience_s=patience_s, basis=both)
 
     return await while_authorized(request, append)
 

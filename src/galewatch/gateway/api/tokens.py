@@ -24,7 +24,7 @@ routes = web.RouteTableDef()
 
 class TokenName(Reasoned):
     name: Annotated[str, Meta(min_length=1, max_length=EMAIL_CHARACTERS_MAX)]
-    """A person's address stands for all their logins."""
+    """A person's address stands for all their logins, in whichever capitals."""
 
 
 class TokenOrder(Reasoned):
@@ -88,8 +88,9 @@ async def post_token(request: web.Request) -> web.Response:
     # It may repeat an order from before an upgrade, when `operate` meant today's `admin`.
     as_of_0_9 = [Right("admin") if right == Right("operate") else right for right in rights]
     today = each_making(rights)
-    repeats = (one for one in today + each_making(as_of_0_9) if tokens.table.receipt_for(one[1]) is not None)
-    token, grant = next(repeats, today[-1])
+    repeats = [one for one in today if tokens.table.receipt_for(one[1]) is not None]
+    repeats += [one for one in each_making(as_of_0_9) if tokens.table.is_of_0_9(one[1])]
+    token, grant = repeats[0] if repeats else today[-1]
     if grant.later_rights:
         await check_members_keep_rights(backend)
     check_generation(request, grant)
@@ -123,7 +124,21 @@ def _rights_in(given: TokenOrder) -> list[Right]:
 @routes.post("/v1/tokens/revoke")
 async def post_revocation(request: web.Request) -> web.Response:
     given = await read_order(request, TokenName, role="admin")
-    await _obey_in_log(request, Revoke(given.name, **signature(request, given, "admin")))
+    order, backend = Revoke(given.name, **signature(request, given, "admin")), request.app[BACKEND]
+
+    async def append_next_step(basis: Basis) -> None:
+        for step in backend.tokens.table.steps_of(order)[1][:1]:
+            await append_change(backend, step, basis)
+
+    await check_sender_waits(request)
+    while backend.tokens.table.steps_of(order)[1]:
+        await while_authorized(request, append_next_step)
+        await backend.tokens.reach(await backend.log.barrier())
+    for step in backend.tokens.table.steps_of(order)[0]:
+        if refusal := backend.tokens.table.receipt_for(step):
+            is_person = "@" in step.name and step.name not in backend.tokens.table.granted
+            raise InvalidInput(refusal + ", but any ID token that they already had is void" * is_person)
+    report(order)
     return json_response({"revoked": given.name})
 
 
@@ -135,7 +150,7 @@ async def append_change(backend: Backend, order: Grant | Revoke, basis: Basis) -
         await backend.gates.append(foretold, basis=basis)
 
 
-async def _obey_in_log(request: web.Request, order: Grant | Revoke) -> None:
+async def _obey_in_log(request: web.Request, order: Grant) -> None:
     backend = request.app[BACKEND]
     await check_sender_waits(request)
     await while_authorized(request, partial(append_change, backend, order))

@@ -5,9 +5,13 @@ from typing import Any
 import jwt
 
 from galewatch.gateway.backend.sign_on import NotSignedIn, SignOn
+from galewatch.log.ledger.tokens import CLOCKS_DIFFER_S
 
 ALGORITHMS = ["RS256", "ES256"]
-CLOCKS_DIFFER_S = 30
+
+
+class WrongKey(NotSignedIn):
+    """Another of the issuer's keys may fit."""
 
 
 def key_id_of(id_token: str) -> str | None:
@@ -25,12 +29,14 @@ def verified_claims(id_token: str, key: dict[str, Any], setting: SignOn) -> dict
             id_token,
             jwt.PyJWK(key),
             ALGORITHMS,
-            {"require": ["exp", "iss", "aud"]},
+            {"require": ["exp", "iat", "iss", "aud"]},
             audience=setting.client_id,
             issuer=setting.issuer,
             leeway=CLOCKS_DIFFER_S,
         )
-    except jwt.PyJWTError as error:
+    except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError, jwt.InvalidKeyError, jwt.PyJWKError):
+        raise WrongKey from None
+    except (jwt.PyJWTError, TypeError, OverflowError) as error:
         raise NotSignedIn(f"the ID token is not valid: {error}") from None
     if claims.get("azp", setting.client_id) != setting.client_id:
         raise NotSignedIn("the ID token was issued to another client")

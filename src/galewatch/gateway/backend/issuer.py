@@ -14,8 +14,10 @@ from galewatch.gateway.backend.sign_on import NotSignedIn, SignOn, is_safe_addre
 T = TypeVar("T")
 
 PATIENCE_S = 5.0
-KEPT_S, KEPT_S_MIN = 60.0, 2.0
-"""What the issuer has said is fetched again after the first, or for an unknown key after the second."""
+KEPT_S = 60.0
+"""For this long the issuer's addresses are not fetched again. Its keys are fetched for every login."""
+KEYS_APART_S = 0.1
+"""Between two fetches of the keys. The logins that come meanwhile share the next."""
 
 
 class Endpoints(msgspec.Struct, frozen=True):
@@ -39,21 +41,29 @@ class _Exchanged(msgspec.Struct):
 
 class Issuer:
     def __init__(self) -> None:
-        self._endpoints, self._keys = Endpoints("", ""), list[dict[str, Any]]()
+        self._endpoints = Endpoints("", "")
+        self._keys: list[dict[str, Any]] | str = []
+        """Or why they could not be fetched."""
         self._fetched_at, self._fetching = -math.inf, asyncio.Lock()
+        self._keys_asked_at, self._keys_uri, self._fetching_keys = -math.inf, "", asyncio.Lock()
 
     async def endpoints(self, setting: SignOn) -> Endpoints:
-        return (await self._fetched(setting.issuer, KEPT_S))[0]
+        async with self._fetching:
+            if self._endpoints.issuer != setting.issuer or time.monotonic() - self._fetched_at > KEPT_S:
+                self._endpoints, self._fetched_at = await _endpoints_of(setting.issuer), time.monotonic()
+            return self._endpoints
 
     async def verified_claims(self, setting: SignOn, id_token: str) -> dict[str, Any]:
-        """A token need not name its key if the issuer has only one."""
+        """An issuer may list several keys under one name, and a token need not name its key."""
         from galewatch.gateway.backend import id_tokens
 
         key_id = id_tokens.key_id_of(id_token)
-        for age_s in KEPT_S, KEPT_S_MIN:
-            _, keys = await self._fetched(setting.issuer, age_s)
-            if len(fitting := [key for key in keys if key_id in (None, key.get("kid"))]) == 1:
-                return id_tokens.verified_claims(id_token, fitting[0], setting)
+        for key in await self._keys_now((await self.endpoints(setting)).jwks_uri):
+            if key_id in (None, key.get("kid")) and key.get("use", "sig") == "sig":
+                try:
+                    return id_tokens.verified_claims(id_token, key, setting)
+                except id_tokens.WrongKey:
+                    continue
         raise NotSignedIn("the ID token is not signed with a key of the issuer's")
 
     async def exchange(self, setting: SignOn, code: str, verifier: str, redirect_uri: str) -> str:
@@ -68,20 +78,30 @@ class Issuer:
             raise NotSignedIn(f"the issuer gave no ID token for that code: {answer.error[:200]}")
         return answer.id_token
 
-    async def _fetched(self, issuer: str, age_s: float) -> tuple[Endpoints, list[dict[str, Any]]]:
-        async with self._fetching:
-            if self._endpoints.issuer != issuer or time.monotonic() - self._fetched_at > age_s:
-                endpoints = await _ask(f"{issuer.rstrip('/')}/.well-known/openid-configuration", Endpoints)
-                if endpoints.issuer != issuer:
-                    raise Unavailable(
-                        f"the issuer calls itself {endpoints.issuer[:200]!r}: set `issuer` to that"
-                    )
-                if not all(map(is_safe_address, filter(None, msgspec.structs.astuple(endpoints)))):
-                    raise Unavailable("the issuer names an address that does not use https://")
-                listed = (await _ask(endpoints.jwks_uri, _Keys)).keys
-                self._keys = [key for key in listed if key.get("use", "sig") == "sig"]
-                self._endpoints, self._fetched_at = endpoints, time.monotonic()
-            return self._endpoints, self._keys
+    async def _keys_now(self, uri: str) -> list[dict[str, Any]]:
+        """Returns keys that the issuer was asked for after this call began, so none that it has withdrawn."""
+        began = time.monotonic()
+        async with self._fetching_keys:
+            if self._keys_uri != uri or self._keys_asked_at < began:
+                await asyncio.sleep(max(0, self._keys_asked_at + KEYS_APART_S - time.monotonic()))
+                asked_at = time.monotonic()
+                try:
+                    self._keys = (await _ask(uri, _Keys)).keys
+                except Unavailable as error:
+                    self._keys, self._fetched_at = str(error), -math.inf
+                self._keys_asked_at, self._keys_uri = asked_at, uri
+            if isinstance(self._keys, str):
+                raise Unavailable(self._keys)
+            return self._keys
+
+
+async def _endpoints_of(issuer: str) -> Endpoints:
+    endpoints = await _ask(f"{issuer.rstrip('/')}/.well-known/openid-configuration", Endpoints)
+    if endpoints.issuer != issuer:
+        raise Unavailable(f"the issuer calls itself {endpoints.issuer[:200]!r}: set `issuer` to that")
+    if not all(map(is_safe_address, filter(None, msgspec.structs.astuple(endpoints)))):
+        raise Unavailable("the issuer names an address that does not use https://")
+    return endpoints
 
 
 async def _ask(url: str, shape: type[T], form: dict[str, str] | None = None) -> T:

@@ -26,6 +26,10 @@ class Group(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     role: Literal["read", "approve", "operate", "admin"]
     select: Annotated[tuple[_Text, ...], Meta(min_length=1, max_length=16)] | None = None
 
+    @property
+    def right(self) -> Right:
+        return Right(self.role, self.select or ())
+
 
 class SignOn(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     issuer: _Text
@@ -47,6 +51,11 @@ def is_safe_address(text: str) -> bool:
         return url.host == "localhost" or ipaddress.ip_address(url.host).is_loopback
     except ValueError:
         return False
+
+
+def parsed(text: str | None) -> SignOn | None:
+    """`text` is the setting as it is logged."""
+    return msgspec.json.decode(text, type=SignOn) if text else None
 
 
 def checked(text: str) -> str:
@@ -87,4 +96,4 @@ def rights_in(claims: Mapping[str, Any], setting: SignOn) -> list[Right]:
     claimed = claims.get("groups")
     names = claimed if isinstance(claimed, list) else [claimed]
     groups = (group for name, group in setting.groups.items() if name in names)
-    return list(dict.fromkeys(Right(group.role, group.select or ()) for group in groups))
+    return list(dict.fromkeys(group.right for group in groups))

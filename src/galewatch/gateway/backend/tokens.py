@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import hmac
+import time
+from collections.abc import Callable
 
 from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
@@ -12,6 +14,9 @@ from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 
 REVOKED_NAMES_MAX = 10_000
+TRIES = 20
+"""At changing the tokens, since each other person's login makes this gateway's copy of them out of date."""
+KEPT_CHANGING = "the tokens kept changing: try again"
 
 
 class TokenCopy:
@@ -78,5 +83,16 @@ class TokenCopy:
                         await self._log.restate_tokens(Tokens(), Basis(latest.generation, head.index))
                     latest = (await self._log.barrier()).latest
                 index, tokens = await self._log.tokens(latest.tokens)
+                tokens.mind_gap(time.time())
                 self._take(tokens)
                 self.basis = Basis(latest.generation, index)
+
+    async def amend(self, amended: Callable[[Tokens], Tokens | None]) -> None:
+        """Replaces the log's table by what `amended` makes of it, until that returns None for no change."""
+        for _ in range(TRIES):
+            await self.reach(await self._log.barrier())
+            if (table := amended(self.table)) is None:
+                return
+            with contextlib.suppress(Outdated):
+                await self._log.restate_tokens(table, self.basis)
+        raise Unavailable(KEPT_CHANGING)

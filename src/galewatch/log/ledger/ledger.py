@@ -246,6 +246,11 @@ class Ledger:
                 self._apply_rare(entry)
         self.last = entry
 
+    def _count_receipts_of_0_9(self) -> None:
+        """All are of release 0.9.0, or of an earlier one, for as long as the gates follow its rules."""
+        if self.tokens and self.attested.confirmed > 0 and self.attested.rules < joined.FIRST_RULES:
+            self.tokens.receipts_of_0_9 = len(self.tokens.receipts)
+
     def _apply_rare(self, entry: Entry) -> None:
         if entry.kind == Kind.MEMBERS:
             self.members = members_in(entry)
@@ -259,6 +264,7 @@ class Ledger:
         elif joined.allows_joining(entry):
             self.may_join = True
         self.tokens = tokens.after(self.tokens, entry)
+        self._count_receipts_of_0_9()
         self.retention = retention.after(self.retention, self.attested, entry)
         if self.retention.horizon.index > self.attested.expired:
             self.attested.expire(self.retention.horizon.index)
@@ -371,6 +377,9 @@ class Ledger:
             changed_at=snapshot.last.last, own_from=index if generation else 0
         )
         self.tokens, self.may_join = snapshot.tokens, snapshot.may_join
+        if self.tokens:
+            self.tokens.mind_gap(snapshot.last.time)
         self.attested = snapshot.attested
         self.attested.index = snapshot.last.index
         self._term_starts = snapshot.term_starts
+        self._count_receipts_of_0_9()

@@ -3,8 +3,12 @@
 The ledger folds the records that grant and revoke them. It can start doing so only from a *restatement*, an
 entry that holds the whole table, because snapshots that 0.5.0 wrote have none. Until then a member knows no
 tokens, and nobody is let in on its word.
+
+Members of two releases fold one log side by side, so who holds a token must follow from the entries by rules
+that never change. A gateway that has to end tokens by any other rule restates the table.
 """
 
+import itertools
 import re
 import secrets
 from collections.abc import Iterable, Sequence
@@ -30,6 +34,9 @@ TOKENS_MAX = 10_000
 LOGINS_MAX, LOGINS_EACH_MAX = 20_000, 20
 """Beyond the second, a person's new login ends their oldest."""
 RECEIPTS_MAX = 40_000
+CUTOFFS_MAX = 20_000
+CLOCKS_DIFFER_S = 30
+"""How far the clock of an issuer of ID tokens may be from the log's."""
 _SUCCESSOR = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
 
 
@@ -45,6 +52,11 @@ def is_successor(name: str) -> bool:
 def speaks_for(name: str, author: str) -> bool:
     """Whether the token `name` is that author's, or has taken its place in `client.json`."""
     return name == author or (is_successor(name) and (author == FIRST_TOKEN or is_successor(author)))
+
+
+def person_named(name: str) -> str:
+    """Returns what all spellings of an address share. Any other name stands only for itself."""
+    return name.casefold() if "@" in name else name
 
 
 class Right(msgspec.Struct, frozen=True, array_like=True):
@@ -126,7 +138,16 @@ class _NewGeneration(Order, frozen=True, tag="generation"):
     revoke_tokens: bool = False
 
 
+class Cutoff(msgspec.Struct, frozen=True, array_like=True):
+    time: float
+    """The person's ID tokens from before it sign nobody in. It is by the issuer's clock."""
+    is_whole: bool
+    """Since this spelling was last revoked, there has been a moment with no token under any other."""
+
+
 class Tokens(msgspec.Struct):
+    """The fields after `logins` only inform gateways. Release 0.10.0 drops them, so no fold rests on them."""
+
     granted: dict[str, Grant] = {}
     """By name. The first token is not among them: its digest is in the cluster's folder."""
     is_first_revoked: bool = False
@@ -134,8 +155,58 @@ class Tokens(msgspec.Struct):
     """By an order's fingerprint, as in `gate/state/answers.py`: why it was refused, or "". Oldest first."""
     logins: dict[str, Grant] = {}
     """By digest, the oldest first. Those that have expired go at the next change."""
+    cutoffs: dict[str, Cutoff] = {}
+    """By a revoked address, as it was spelt. Oldest first."""
+    remembers_from: float | None = None
+    """Any person may have a cutoff up to this time that is not in `cutoffs`. See `mind_gap`."""
+    receipts_of_0_9: int = 0
+    """How many of the oldest receipts are from before an upgrade from 0.9.0."""
+
+    def mind_gap(self, time: float) -> None:
+        """Takes in a table as of `time`. One from an earlier release has forgotten who was revoked."""
+        if self.remembers_from is None and self.receipts:
+            self.remembers_from = time
+
+    def cutoff_of(self, name: str) -> float:
+        """Returns the time before which a person's ID tokens are void."""
+        times = (self.cutoffs[spelt].time for spelt in _spellings(name, self.cutoffs))
+        return max([self.remembers_from or 0.0, *times])
+
+    def cut_off(self, name: str, time: float) -> None:
+        earlier = self.cutoffs.pop(name, Cutoff(time, True))
+        self.cutoffs[name] = Cutoff(max(time, earlier.time), earlier.is_whole)
+        if len(self.cutoffs) > CUTOFFS_MAX:
+            oldest = self.cutoffs.pop(next(iter(self.cutoffs)))
+            self.remembers_from = max(self.remembers_from or 0.0, oldest.time)
+
+    def _remember_revocation(self, name: str, time: float) -> None:
+        if "@" in name and name not in self.granted:
+            self.cut_off(name, time + CLOCKS_DIFFER_S)
+            is_whole = not self._standing_as(name)
+            for spelt in _spellings(name, self.cutoffs) if is_whole else [name]:
+                self.cutoffs[spelt] = Cutoff(self.cutoffs[spelt].time, is_whole)
+
+    def _standing_as(self, name: str) -> set[str]:
+        return _spellings(name, [*self.granted, *(login.name for login in self.logins.values())])
+
+    def steps_of(self, order: Revoke) -> tuple[list[Revoke], list[Revoke]]:
+        """A record revokes one spelling of an address. Returns the order's records: logged, and still due."""
+        standing = self._standing_as(order.name)
+        names = standing | _spellings(order.name, self.cutoffs) | {order.name}
+        # Its author's own token must last until the others have gone.
+        ordered = sorted(names, key=lambda name: (name == order.author, name))
+        steps = [msgspec.structs.replace(order, name=name) for name in ordered]
+        logged = [step for step in steps if self.receipt_for(step) is not None]
+        if any(step.name in self.cutoffs and self.cutoffs[step.name].is_whole for step in logged):
+            return logged, []
+        due = [step for step in steps if step.name in standing and step not in logged]
+        return logged, due if logged or due else [order]
+
+    def is_of_0_9(self, order: Grant) -> bool:
+        return _fingerprint(order) in itertools.islice(self.receipts, self.receipts_of_0_9)
 
     def obey(self, order: Grant | Revoke, time: float) -> None:
+        self.remembers_from = self.remembers_from or 0.0
         if self.receipt_for(order) is not None:
             return
         refusal = self.objection_to(order)
@@ -143,14 +214,18 @@ class Tokens(msgspec.Struct):
             self.receipts[_fingerprint(order)] = refusal
             if len(self.receipts) > RECEIPTS_MAX:
                 del self.receipts[next(iter(self.receipts))]
+                self.receipts_of_0_9 = max(0, self.receipts_of_0_9 - 1)
         self._end_logins(digest for digest, login in self.logins.items() if (login.expires or 0) <= time)
         if refusal:
+            if isinstance(order, Revoke):  # A person with no login may hold an ID token.
+                self._remember_revocation(order.name, time)
             return
         own_logins = [digest for digest, login in self.logins.items() if login.name == order.name]
         if isinstance(order, Revoke):
             self.is_first_revoked |= order.name == FIRST_TOKEN
             self.granted.pop(order.name, None)
             self._end_logins(own_logins)
+            self._remember_revocation(order.name, time)
             return
         grant = msgspec.structs.replace(
             order, expires=None if order.expires_s is None else time + order.expires_s
@@ -190,6 +265,11 @@ class Tokens(msgspec.Struct):
         if not has_other_admin and (is_first or self.is_first_revoked):
             return "that is the last token that is an admin and has no expiry: create another first"
         return ""
+
+
+def _spellings(name: str, names: Iterable[str]) -> set[str]:
+    person = person_named(name)
+    return {other for other in names if person_named(other) == person}
 
 
 def _fingerprint(order: Grant | Revoke) -> int:
@@ -233,13 +313,14 @@ def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
     """The tokens after an entry. It changes those that it is given. None stands for unknown."""
     change = _change_in(entry)
     if isinstance(change, Tokens):
+        change.mind_gap(entry.time)
         return change
     if tokens is None or change is None:
         return tokens
     if isinstance(change, _NewGeneration):
         tokens.granted.clear()
         tokens.logins.clear()
-        tokens.is_first_revoked = True
+        tokens.is_first_revoked, tokens.remembers_from = True, entry.time
     else:
         tokens.obey(change, entry.time)
     return tokens
