@@ -24,7 +24,7 @@ The other 61 keep their words, and every test that they name still exists. "Harm
 | 10 | Facts of subjects that have not joined are dropped | Fixed | [464](bug-464-notices-push-out-a-fact.md), `tests/evidence/facts/test_early_facts.py`. Only 20,000 other look-alikes push one out, and then a subject that joins starts in doubt, which holds and pages. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | A stated limit | [Guarantees](../docs/guarantees.md#p1-saved): numbers come back equal, not spelt alike. The run under load was never traced |
 | 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `test_samples_count_for_their_version_after_its_instances_have_left` |
-| 13 | An action against the script, never traced | Never retraced | The overtaken samples are fixed ([152](bug-152-samples-after-their-instances-left.md)). The run at twice the fleet was not repeated |
+| 13 | An action against the script, never traced | Never retraced | The overtaken samples are fixed ([152](bug-152-samples-after-their-instances-left.md)). [Staged again](bug-5428-action-against-the-script.md) in 48 runs, with no wrong rollback. The run at twice the fleet was not repeated |
 | 14 | Unplanned actions with only `hosts` | A stated limit | [Rollbacks](../docs/rollbacks.md#new-hosts), bug 229 |
 | 15 | Innocent deploys in outages | A stated limit | [Rollbacks](../docs/rollbacks.md#errors-with-another-cause), bug 231: an outage's first victim. Failing cycles are no longer rolled back |
 | 16 | Guilty deploys in outages | A stated limit | [Rollbacks](../docs/rollbacks.md#errors-with-another-cause): an excused deploy waits, and `outage` pages |

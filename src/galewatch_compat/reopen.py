@@ -52,6 +52,7 @@ from galewatch_compat.from_0_8.undos import name_what_undos_undo
 from galewatch_compat.from_0_9.digests import LAST_RULES, earlier_digest_after
 from galewatch_compat.from_0_9.former_members import settle_former_members
 from galewatch_compat.from_0_9.rows import forget_earlier_intervals, with_earlier_intervals
+from galewatch_compat.from_0_9.versions import doubt_departed_instances
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
 _FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0, _FORMAT_OF_0_8_0, _FORMAT_OF_0_9_0 = 3, 4, 5, 6
@@ -259,6 +260,7 @@ class Reopening:
             await_labels(self._shard.observations, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)
         if self._inferred_intervals:
+            doubt_departed_instances(self.observations.histories, self._sealed_at)
             forget_earlier_intervals(
                 self.observations.tables, self._acted_on(), self._sealed_at, self.clock.position
             )

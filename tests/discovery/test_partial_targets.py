@@ -51,6 +51,7 @@ class Following:
         """The notes are lost when the source is set again."""
         self.guard = LossGuard(self.guard.notes if has_notes else b"")
         self.source = UrlSource(lambda: URL("http://prometheus/api/v1/targets"), self.guard.handover)
+        self.source._memory.absences.server_started_at = -UNLISTED_S
 
     def read(self, targets, after_s=5):
         self.now += after_s

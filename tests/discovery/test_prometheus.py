@@ -3,7 +3,9 @@
 import pytest
 from msgspec.json import encode
 
-from galewatch.discovery.prometheus import inventory_of
+from galewatch.discovery.absences import Absences
+from galewatch.discovery.handover import HandoverNotes
+from galewatch.discovery.prometheus import ListMemory, inventory_of
 from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
 from galewatch.ingest.subjects import Directory, Subjects
@@ -18,10 +20,15 @@ TARGETS = [
 ]
 
 
+def informed():
+    """The memory of a follower that doubts no first list."""
+    return ListMemory(Absences(HandoverNotes({})))
+
+
 def read(targets):
     active = [one if "labels" in one else {"labels": one} for one in targets]
     answer = {"status": "success", "data": {"activeTargets": active}}
-    return parse_inventory(encode(inventory_of(encode(answer), InventoryTable(), Labels())))
+    return parse_inventory(encode(inventory_of(encode(answer), InventoryTable(), Labels(), informed())))
 
 
 def pod(name, health="up", node="a", **labels):

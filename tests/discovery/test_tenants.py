@@ -11,6 +11,7 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import Tenant
 from galewatch.policy.schema import Labels
+from tests.discovery.test_prometheus import informed
 from tests.gate.rig import Rig
 
 KUBERNETES = "kubernetes:///config"
@@ -55,6 +56,6 @@ def test_no_such_tenant_can_join_while_it_is_the_actuator():
 def test_a_prometheus_targets_tenant_is_one_if_its_namespace_has_another_name():
     labels = [{"tenant": "acme", "namespace": "shop"}, {"tenant": "db", "namespace": "db"}, {"tenant": "vm"}]
     text = json.dumps({"data": {"activeTargets": [{"labels": each} for each in labels]}}).encode()
-    tenants = inventory_of(text, InventoryTable(), Labels()).tenants
+    tenants = inventory_of(text, InventoryTable(), Labels(), informed()).tenants
     assert [replace(one, labels={}) for one in tenants] == [Tenant("acme", True), Tenant("db"), Tenant("vm")]
     assert tenants[0].labels == {"namespace": "shop", "tenant": "acme"}

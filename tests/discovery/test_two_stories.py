@@ -5,8 +5,10 @@ import random
 import msgspec
 import pytest
 import yaml
+from yarl import URL
 
 from galewatch.discovery.guard import LossGuard
+from galewatch.discovery.polled import UrlSource
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.gate import records
 from galewatch.gate.view.overview import overview
@@ -286,3 +288,38 @@ def test_a_condition_fires_as_soon_as_under_any_reading_of_its_labels_and_no_soo
             condition.alternatives()[condition.choice_for(read)].fires.above for read in readings
         )
         assert in_doubt == min(each), (texts, readings)
+
+
+def test_5421_the_labels_of_a_server_that_hides_its_start_are_in_doubt(monkeypatch):
+    following, listed = Following(monkeypatch), [spare("node", role="web")]
+    following.source = UrlSource(lambda: URL("http://proxy/api/v1/targets"))
+    assert other_values(following.read(listed).hosts["spare"].labels)["role"] == ""
+    assert not other_values(following.read(listed, UNLISTED_S).hosts["spare"].labels)
+
+
+@pytest.mark.parametrize(
+    ("override", "well", "outcome"),
+    [
+        ({"fires": {"below": 5}, "clears": {"above": 6}}, 3, "in_doubt"),
+        ({"fires": {"below": 5}, "clears": {"above": 6}}, 7, "act"),
+        ({"clears": {"below": -1}}, 3, "in_doubt"),
+        ({"fires": {"above": 1000}}, 3, "act"),
+    ],
+)
+def test_5422_an_action_waits_while_an_override_in_doubt_could_put_its_brake_on(
+    monkeypatch, override, well, outcome
+):
+    """Three hosts read healthy, but have the role `db` if their other targets, which dispute it, are gone."""
+    policy = yaml.safe_load(default_policy_text())
+    policy["conditions"]["host_faulty"]["overrides"] = [{"select": ["role=db"], **override}]
+    brake = {"condition": "host_faulty", "min_healthy": 0.51, "select": ["tier=1"]}
+    policy["rules"]["storm"] = {"type": "brake", "actions": ["drain_host"], **brake}
+    staying = [*MACHINES, *(target("node", f"sure{number}:9100", tier="1") for number in range(1 + well))]
+    staying += [target("node", f"odd{number}:9100", role="db", tier="1") for number in range(3)]
+    leaving = [target("logs", f"odd{number}:81", role="logs", tier="1") for number in range(3)]
+    rig = Followed(monkeypatch, staying + leaving, yaml.safe_dump(policy).encode())
+    rig.read(staying)
+    for host in *(f"sure{number + 1}" for number in range(well)), "odd0", "odd1", "odd2":
+        rig.heal(host)
+    rig.fail("sure0")
+    assert rig.vote("drain_host", "sure0") == [outcome]

@@ -374,13 +374,14 @@ def test_the_limit_on_tokens_has_both_names_until_a_provider_refuses_the_older(p
     assert limits == [(77, 77), (None, 77), (None, 77)]
 
 
-@pytest.mark.parametrize(("context", "counts"), [(16_384, True), (4096, False), (2050, False)])
+@pytest.mark.parametrize(("context", "counts"), [(16_384, True), (4096, False), (2050, False), (4000, False)])
 def test_a_vote_on_a_question_that_the_server_has_cut_does_not_count(provider, context, counts):
     """Ollama answers 200, and counts only the tokens that it has kept."""
 
     def as_ollama(body):
         tokens = sum(len(message["content"]) for message in body["messages"]) * 2 // 5
-        return 200, vote()[1] | {"usage": {"prompt_tokens": min(tokens, context), "completion_tokens": 10}}
+        usage = {"prompt_tokens": min(tokens, context), "completion_tokens": 10}
+        return 200, vote()[1] | {"usage": usage, "system_fingerprint": "fp_ollama"}
 
     provider.answer = as_ollama
     suspects = tuple(Suspect(Culprit("rack", f"r{n}"), "1 of 9 hosts fail; " * 40, 0) for n in range(12))

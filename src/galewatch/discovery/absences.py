@@ -53,10 +53,10 @@ class Absences:
         """How many targets each job has, with those that are missing."""
         self.short_jobs: dict[str, int] = dict(inherited.job_sizes) if inherited else {}
         """Those of which the follower before knew targets that this one has yet to see, with their sizes."""
-        self.is_uninformed = inherited is None
-        """It has only just begun, and was not told what to expect."""
-        self.server_started_at = -math.inf
-        """When Prometheus started, on the clock of `now`, if it says so."""
+        self.is_uninformed = inherited is None or inherited.may_lack_any
+        """It has only just begun, and was not told all that it should expect."""
+        self.server_started_at = math.inf
+        """When Prometheus started, on the clock of `now`. One that does not say may have only just begun."""
         self.now = 0.0
         self.before: dict[Key, TargetSighting] = {}
         """The targets that were listed or missing at the list before."""
@@ -103,9 +103,8 @@ class Absences:
             if job in self.short_jobs:
                 self.short_jobs[job] -= 1
 
-    def handover(self) -> HandoverNotes | None:
-        """Returns None while its own lists may have been partial, so that a successor doubts its own too."""
-        return None if self.may_lack_any else HandoverNotes(self.job_sizes)
+    def handover(self) -> HandoverNotes:
+        return HandoverNotes(self.job_sizes, may_lack_any=self.may_lack_any)
 
     def of(self, subject: Subject) -> "SubjectTargets":
         return SubjectTargets(self, self._of.get(subject, []), self._known)

@@ -7,7 +7,9 @@ import msgspec
 
 
 class HandoverNotes(msgspec.Struct, frozen=True, array_like=True):
-    """The notes of 0.9.0 have a second item, which the decoder skips."""
-
     job_sizes: dict[str, int]
     """How many targets each job has, with those that are missing."""
+    unused: object = None
+    """The notes of 0.9.0 have something else in this place."""
+    may_lack_any: bool = False
+    """The follower's own lists may have been partial, so its successor doubts its own too."""

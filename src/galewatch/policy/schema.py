@@ -102,6 +102,10 @@ class Threshold(Declared, frozen=True):
             return self.above < other.above
         return self.below is not None and other.below is not None and self.below > other.below
 
+    def implies(self, other: "Threshold") -> bool:
+        """Says whether every value that meets this one meets the other."""
+        return (self.above, self.below) == (other.above, other.below) or other.is_met_sooner_than(self)
+
 
 class Clearing(Threshold, frozen=True):
     """Its `samples` and `for_s` replace the condition's, for clearing only."""
@@ -153,6 +157,17 @@ class Condition(Declared, frozen=True):
             if rules[other].fires.is_met_sooner_than(rules[choice].fires):
                 return other
         return choice
+
+    def may_clear_wrongly(self, labels: Mapping[str, str]) -> bool:
+        """Says whether a value may pass for healthy by `choice_for`, and not by one reading of the labels."""
+        rules = self.alternatives()
+        taken = rules[self.choice_for(labels)]
+        return not all(
+            rule.fires.implies(taken.fires) and taken.clears.implies(rule.clears)
+            for rule in (
+                rules[self._first_selecting(one)] for one in (labels, {**labels, **other_values(labels)})
+            )
+        )
 
     def _first_selecting(self, labels: Mapping[str, str]) -> int:
         return next((at for at, one in enumerate(self.overrides, 1) if compiled(one.select).match(labels)), 0)

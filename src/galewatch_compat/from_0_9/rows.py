@@ -87,9 +87,7 @@ def forget_earlier_intervals(tables: Tables, acted_on: Iterable[Need], sealed_at
             was_firing[world.series_about(signal, world.policy.actions[kind].target, target)] = True
     for signal, _, table in tables:
         rows = table.all_rows()
-        changed = np.flatnonzero(
-            _is_presumed(rows) & (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
-        )
+        changed = np.flatnonzero(changed_by_presumption(rows, sealed_at))
         series = world.series[signal][rows["slot"][changed]]
         doubtful = changed[(rows["state"][changed] == FIRING) != was_firing[series]]
         _forget_intervals(rows)
@@ -98,9 +96,11 @@ def forget_earlier_intervals(tables: Tables, acted_on: Iterable[Need], sealed_at
         table.refresh(np.unique(rows["slot"][doubtful]).astype(np.int64), position)
 
 
-def _is_presumed(rows: Records) -> Records:
+def changed_by_presumption(rows: Records, sealed_at: int) -> Records:
+    """Marks the rows whose state has changed since the seal, on scrapes that may have been copies."""
     is_presumed: Records = rows["base_discovered_s"] == np.float32(_PRESUMED_MS / 1000)
     is_presumed &= replica_of(rows["variant"]) == 0
+    is_presumed &= (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
     return is_presumed
 
 

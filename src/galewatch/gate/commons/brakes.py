@@ -18,6 +18,7 @@ from galewatch.native.commons import CLOSED, CLOSED_UNTIL_PRESSED, OPEN
 from galewatch.native.slot_sets import SlotSets
 from galewatch.policy.pools import has_host_pools, pool_label, scope_of
 from galewatch.policy.schema import Brake, Target
+from galewatch.policy.source_labels import may_match
 
 RACK_SUBJECTS_MIN = 5
 """A smaller rack is never braked, since one or two ordinary faults would be most of it."""
@@ -50,6 +51,7 @@ class PoolBrakes:
         self._name, self._rule, self._clock, self._states = name, rule, clock, states
         self._fleet, self._share = summary.fleet, Fraction(str(rule.min_healthy))
         self._subject = policy.signals[policy.conditions[rule.condition].signal].of
+        self._conditions = [policy.conditions[name] for name in policy.members(rule.condition)]
         self.label, self._counts_hosts = pool_label(rule), has_host_pools(policy, rule)
         self._subjects_min = RACK_SUBJECTS_MIN if rule.per == "rack" else 1
         self._selected, self._host_slots = SlotSets(), 0
@@ -147,19 +149,36 @@ class PoolBrakes:
         )
 
     def doubts(self) -> dict[str, str]:
-        """Gives a reason for each pool where subjects that the brake may or may not count could put it on."""
+        """Gives a reason for each pool where subjects that the brake may be miscounting could put it on."""
         of: Target = "service" if self._subject == "instance" else self._subject
         select, doubted = self._rule.select, defaultdict[str, list[dict[str, str]]](list)
         for target in sorted(self._fleet.labels_in_doubt[of]):
-            if deciding_labels(select, labels := self._fleet.labels_of(of, target)):
+            if self._deciding_labels(labels := self._fleet.labels_of(of, target)):
                 doubted[labels.get(self.label, "")].append(labels)
         reasons = {}
         for pool, subjects in doubted.items():
             counted = sum(map(compiled(select).match, subjects))
+            unwell = sum(not compiled(select).match(one) or bool(self._overriding(one)) for one in subjects)
             # The inventory summary does not say how many instances a service has.
-            if self._subject == "instance" or self._could_come_on(pool, counted, len(subjects) - counted):
-                reasons[pool] = doubt_reason(subjects[0], min(deciding_labels(select, subjects[0])))
+            if self._subject == "instance" or self._could_come_on(pool, counted, unwell):
+                reasons[pool] = doubt_reason(subjects[0], min(self._deciding_labels(subjects[0])))
         return reasons
+
+    def _deciding_labels(self, labels: dict[str, str]) -> set[str]:
+        """Returns the labels in doubt that decide whether a subject counts, or whether it is healthy."""
+        if not may_match(compiled(self._rule.select), labels):
+            return set()
+        return deciding_labels(self._rule.select, labels) | self._overriding(labels)
+
+    def _overriding(self, labels: dict[str, str]) -> set[str]:
+        """Returns the labels in doubt whose other values could make a subject unwell that counts as well."""
+        return {
+            label
+            for condition in self._conditions
+            if condition.overrides and condition.may_clear_wrongly(labels)
+            for override in condition.overrides
+            for label in deciding_labels(override.select, labels)
+        }
 
     def _could_come_on(self, pool: str, leaving: int, joining: int) -> bool:
         """Says whether it would be on if so many healthy subjects left its count, and unwell ones joined."""

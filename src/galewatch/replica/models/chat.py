@@ -21,6 +21,8 @@ BYTES_PER_TOKEN = 2
 CONTEXT_TOKENS_MIN = 512
 """No context is shorter, so a lower count is that of a server which leaves out what it had cached."""
 USUAL_CONTEXTS = 2048, 4096, 8192
+OLLAMA_FINGERPRINT = "fp_ollama"
+_PADDING = " 1 2 3 4"
 
 for _library in "openai", "httpx", "httpx2":
     logging.getLogger(_library).setLevel(logging.WARNING)  # They log each URL, whose query may hold a key.
@@ -44,6 +46,7 @@ class _Usage(msgspec.Struct):
 class _Completion(msgspec.Struct):
     choices: list[_Choice]
     usage: _Usage | None = None
+    system_fingerprint: str | None = None
 
 
 class ChatModel:
@@ -79,6 +82,7 @@ class ChatModel:
         prompt = prompt_for(question)
         try:
             completion = await self._complete(prompt, charge)
+            is_cut = await self._may_have_cut(prompt, completion)
         except openai.RateLimitError as error:
             self._was_refused = True  # Providers also answer so for a key whose quota is spent.
             charge.settle(0, 0)
@@ -98,7 +102,7 @@ class ChatModel:
             raise Abstention("failed", f"it cannot be reached: {type(error.__cause__).__name__}") from None
         if (usage := completion.usage) and usage.prompt_tokens > 0:
             charge.settle(usage.prompt_tokens, max(0, usage.completion_tokens))
-            if _may_be_cut(prompt, usage.prompt_tokens):
+            if is_cut:
                 raise Abstention(
                     "failed",
                     f"it read {usage.prompt_tokens:,} tokens, which may be only part of the question: give it"
@@ -127,8 +131,24 @@ class ChatModel:
         self._sends_max_tokens = False
         return completion
 
-    async def _call(self, prompt: Prompt, with_max_tokens: bool) -> _Completion:
-        tokens_max = self._settings.output_tokens_max
+    async def _may_have_cut(self, prompt: Prompt, completion: _Completion) -> bool:
+        """Ollama cuts a long prompt to its context, or to half of that, and only its count shows it.
+
+        All prompts that it cuts have the same count, so one was whole if a longer one has another.
+        """
+        tokens_read = completion.usage.prompt_tokens if completion.usage else 0
+        if tokens_read < CONTEXT_TOKENS_MIN:
+            return False
+        if tokens_read in USUAL_CONTEXTS or tokens_read < prompt.tokens_at_least():
+            return True
+        if completion.system_fingerprint != OLLAMA_FINGERPRINT:
+            return False
+        longer = prompt._replace(data=prompt.data + _PADDING)
+        usage = (await self._call(longer, self._sends_max_tokens, tokens_max=1)).usage
+        return usage is None or usage.prompt_tokens == tokens_read
+
+    async def _call(self, prompt: Prompt, with_max_tokens: bool, tokens_max: int = 0) -> _Completion:
+        tokens_max = tokens_max or self._settings.output_tokens_max
         async with self._client.chat.completions.with_streaming_response.create(
             model=self._name,
             messages=[
@@ -172,11 +192,6 @@ class ChatModel:
             return read_answer(question, content, self._name)
         except Unusable as error:
             raise Abstention("malformed", str(error)) from None
-
-
-def _may_be_cut(prompt: Prompt, tokens_read: int) -> bool:
-    """Ollama cuts a long prompt to its context, or to half of that, and only its count of tokens shows it."""
-    return tokens_read in USUAL_CONTEXTS or CONTEXT_TOKENS_MIN <= tokens_read < prompt.tokens_at_least()
 
 
 _HINTS = {

@@ -97,7 +97,7 @@ def _put_in_doubt(
         (name, share) for name, its in shares.items() for share in its if name in blurs and blurs[name].unsure
     ]
     if blurs:
-        departed = tuple(_stay_blurred(one, blurs) for one in ledger.departed)
+        departed = tuple(period_blurred(one, blurs) for one in ledger.departed)
         early = {slot: _blurred(its, blurs) for slot, its in ledger.early.items()}
         ledger = replace(ledger, departed=departed, early=early)
     doubted = tuple(_doubted(one, standards, read_from) for one in history)
@@ -125,7 +125,7 @@ def _doubted(
     return replace(notice, before=verdict)
 
 
-def _stay_blurred(instance_period: InstancePeriod, blurs: dict[str, Blur]) -> InstancePeriod:
+def period_blurred(instance_period: InstancePeriod, blurs: dict[str, Blur]) -> InstancePeriod:
     instance_period = instance_period.unpacked()
     return replace(
         instance_period,
