@@ -33,7 +33,7 @@ def reviewed(instance, has_directory):
         directory=directory if has_directory else Directory(),
         load_directory=load_directory,
     )
-    settings = SimpleNamespace(policy=SimpleNamespace(unknown_after_s=10))
+    settings = SimpleNamespace(policy=SimpleNamespace(unknown_after_s=10), controls=SimpleNamespace(sites={}))
     backend = SimpleNamespace(names=names, settings=settings, unmatched=Unmatched(), warn=warn)
     for now in range(20):
         backend.unmatched.suspect([("error_rate", "web", "h0", None)], [instance])

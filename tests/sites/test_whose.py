@@ -1,7 +1,9 @@
 """Whose a series, a target or a kubeconfig is. The label that a `match` names decides, on every way in."""
 
+import asyncio
 import json
 import random
+from unittest import mock
 
 import pytest
 
@@ -12,9 +14,14 @@ from galewatch.evidence.clusters import MIXED, OWN
 from galewatch.evidence.frames.provenance import marks_in
 from galewatch.gate import records
 from galewatch.gate.state.sites import Site
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.ingest import site_match
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.schema import Labels
+from tests.ingest.decoding import write_request
 from tests.sites.rig import ROUTES, SitesRig
 from tests.sites.test_telemetry import subject_of
 
@@ -91,6 +98,34 @@ def test_a_cluster_that_the_match_cannot_vouch_for_is_marked_as_in_doubt(route):
 
     assert mark(cluster="ceph") == MIXED
     assert mark(cluster="prod") & mark(cluster="ceph", k8s_cluster_name="prod") & OWN
+
+
+def test_an_unset_site_gives_up_its_match_only_to_a_site_that_has_the_same():
+    rig = SitesRig(old={"match": "cluster=east"}, rest={"match": "cluster=~e.*"})
+    rig.unset_site("old")
+    assert fate(rig, "lines", {"cluster": "east"}) == "unmatched"
+    rig.set_site("rest", match="cluster=east")
+    assert fate(rig, "lines", {"cluster": "east"}) == "rest/h1"
+
+
+def test_each_sites_unmatched_telemetry_has_a_page_of_its_own():
+    rig, backend = rig_by("cluster"), mock.MagicMock(warn=mock.AsyncMock(), unmatched=Unmatched())
+    backend.settings.policy, backend.settings.controls = rig.gate.world.policy, rig.controls
+    _, _, backend.names.index, backend.names.directory = rig.gateway()
+    for now in range(0, 1000, 50):
+        backend.unmatched.suspect([("hw_errors", None, f"{site}h9", None) for site in ("", "east/", "west/")])
+        asyncio.run(Backend.review_unmatched(backend, now))
+    keys = {call.args[0] for call in backend.warn.call_args_list}
+    assert keys == {"unmatched hw_errors", "unmatched hw_errors east", "unmatched hw_errors west"}
+
+
+@pytest.mark.parametrize(("pod", "unmatched"), [("api-1", []), ("api-9", ["east/shop/api-9"])])
+def test_a_sites_pod_that_has_just_left_is_known_by_its_name(pod, unmatched):
+    _, reader, index, directory = (rig := SitesRig(east={})).gateway()
+    directory.update({}, {"east/shop/api": None})
+    body = write_request(("error_rate", {"namespace": "shop", "pod": pod}, [0]), start=rig.time)
+    rows = decode_remote_write(body, reader, RuleDetector(), site="east").rows(index, directory)
+    assert list(rows.unmatched_instances) == unmatched
 
 
 EAST = Site(TARGETS, name="east", match=("cluster=east",))

@@ -12,7 +12,6 @@ from itertools import compress, pairwise
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.answers import site_spoken_for
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Frame, Rows
 from galewatch.evidence.frames.index import ALERTS, QUERIES, SeriesIndex
@@ -261,8 +260,8 @@ class Rereader:
             return ""
         detail = stored.frame.details.get(row)
         key = detail.key if detail and detail.key else self._catalog.keys_of(stored.series[row : row + 1])[0]
-        if not (name := next(filter(None, key[1:] if key else ()), "")):
-            return site_spoken_for(detail.instance if detail else None)
+        # With no subject, its instance has the site's prefix.
+        name = next(filter(None, key[1:] if key else ()), detail and detail.instance) or ""
         return name.partition("/")[0] if name.startswith("(") else self._directory.locate(name)[0].site
 
     def _read(self, stored: _Stored, records: dict[int, tuple[str, Sent]], source: str) -> Rows:

@@ -97,16 +97,18 @@ class LossGuard:
         """The inventory to log. `acted_on` includes those under a hold, and `now` is Unix time."""
         is_inferred, self.handover = found.is_inferred, found.handover
         renamed = _renamed(found, logged) if is_inferred else {}
-        self._kept_ids = {new: old for old, new in renamed.items() if ("host", old) in acted_on}
+        followed = _respelt(found, logged) | renamed if is_inferred else {}
+        self._kept_ids = {new: old for old, new in followed.items() if ("host", old) in acted_on}
         found = _with_ids(found, self._kept_ids)
         missing, waits_s = missing_from(found, logged), dict[Subject, float]()
         passed = {one: self._unlisted_since[one] for one in missing if one in self._unlisted_since}
-        self.held = self._suspect_loss(counted := _without(passed, logged), found, now)
+        old_ids = {one for one in missing if one[0] == "host" and one[1] in renamed}
+        self.held = self._suspect_loss(counted := _without(old_ids.union(passed), logged), found, now)
         if self.held:
             self.loss_name = _name_of_loss(counted, found)
             self.losses = tuple(dict.fromkeys([*self.losses, self.loss_name]))[:2]
         for of, name in missing:
-            if is_inferred and not (of == "host" and name in renamed):
+            if is_inferred and (of, name) not in old_ids:
                 waits_s[of, name] = UNLISTED_S
             elif (of, name) in acted_on:
                 waits_s[of, name] = MISSING_S
@@ -114,7 +116,8 @@ class LossGuard:
         unlisted = {one: since for one, since in self._missing_since.items() if waits_s[one] == UNLISTED_S}
         self._unlisted_since = passed if self.held else unlisted
         if self.held:
-            return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
+            lacking = [one for one in missing if one not in old_ids]
+            return _with_instances_kept(_with_kept(lacking, found, logged), logged, found.vouched_for)
         kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
         return _with_kept(kept, found, logged) if kept else found
 
@@ -201,6 +204,17 @@ def _renamed(found: InventoryTable, logged: InventoryTable) -> dict[str, str]:
     """For each host whose id is now the alias of a new one: that one's id."""
     new = (host for host in found.hosts.values() if host.id not in logged.hosts)
     return {alias: host.id for host in new for alias in host.aliases if alias in logged.hosts}
+
+
+def _respelt(found: InventoryTable, logged: InventoryTable) -> dict[str, str]:
+    """For each missing host whose address a new one has: that one's id.
+
+    The address may also have passed to another machine, so such a host still counts as lost.
+    """
+    new = (host for host in found.hosts.values() if host.id not in logged.hosts)
+    called = {name: host.id for host in new for name in (host.id, *host.aliases)}
+    missing = (logged.hosts[name] for name in sorted(logged.hosts.keys() - found.hosts.keys()))
+    return {host.id: called[alias] for host in missing for alias in host.aliases if alias in called}
 
 
 def _with_ids(found: InventoryTable, ids: dict[str, str]) -> InventoryTable:

@@ -333,9 +333,18 @@ class PatchVerdicts(PartCommand, frozen=True):
 
 
 Trait = Literal[
-    "protected", "unlisted", "unready", "unconfirmed", "unsure", "labels_in_doubt", "redundant", "by_label"
+    "protected",
+    "unlisted",
+    "unready",
+    "unconfirmed",
+    "unsure",
+    "labels_in_doubt",
+    "redundant",
+    "by_label",
+    "missing",
 ]
-"""What few targets have. `inventory.py` and `source_labels.py` say what each means."""
+"""What few targets have. `inventory.py` and `source_labels.py` say what each means. An unsure host counts as
+`unlisted` too, so `missing` marks only those that their source lacks."""
 
 
 class TargetSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):

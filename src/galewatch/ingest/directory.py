@@ -162,8 +162,12 @@ class Directory:
         return left_at is not None and time.monotonic() - left_at < LEAVING_S
 
     def has_left(self, service: str | None, instance: str | None) -> bool:
-        """As `is_leaving`, at the site of a service with this whole id. What is recalled has no site."""
-        return self.is_leaving(instance) or self.locate(service or "")[0].is_leaving(instance)
+        """As `is_leaving`, at the site of a service with this whole id. What is recalled has no site.
+
+        With no service, the instance has its site's prefix.
+        """
+        directory, own_name = self.locate(service or instance or "")
+        return self.is_leaving(instance) or directory.is_leaving(instance if service else own_name)
 
     def _update_host(self, host: str, aliases: Sequence[str] | None) -> Iterable[str]:
         before = self.hosts.get(host, ())

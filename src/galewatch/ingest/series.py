@@ -569,7 +569,9 @@ class SeriesReader:
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
             series.instance = reading.pod_name() if declared.of == "instance" and not dispute else None
             if site.name and not series.service:
-                series.instance = prefix_of(site.name)
+                # An alert with no subject speaks for its whole site. See `evidence/answers.py`.
+                pod = series.instance if record.origin != Origin.ALERT else None
+                series.instance = prefix_of(site.name) + (pod or "")
             series.dispute, fields.version = dispute, version
             fields.flags |= flags
             return [(series, buckets_of(reading.consulted), fields)]

@@ -180,6 +180,8 @@ def _outlined(topology: Topology, of: Target, name: str) -> TargetSummary:
         traits += _label_traits(labels)
     if name in topology.unlisted[of] or (of == "host" and "unsure" in traits):
         traits += ("unlisted",)
+    if name in topology.unlisted[of]:
+        traits += ("missing",)
     if of == "service":
         if slot in topology.unconfirmed:
             traits += ("unconfirmed",)

@@ -2,6 +2,7 @@
 
 A list of scrape targets does not say whether a missing target is late or gone. Discovery reads a subject both
 ways, and gives the inventory both values of each label that differs. No action is taken that either forbids.
+Nor is one taken on the silence of a subject that its source lacks, since nobody may be scraping it.
 """
 
 from collections.abc import Iterator
@@ -25,6 +26,14 @@ Selector = tuple[str, ...]
 
 def doubt_about(need: Need, item: Item, summary: InventorySummary, controls: Controls) -> Block | None:
     policy = summary.policy
+    if need.target in summary.fleet.missing[policy.actions[need.kind].target] and _rests_on_silence(
+        policy, need
+    ):
+        reason = (
+            f"the inventory's source no longer lists {need.target}, so it may be silent only because it was"
+            " renamed or is not scraped. If it has failed, `act` yourself"
+        )
+        return _block(need, reason)
     subjects = [(policy.actions[need.kind].target, need.target)]
     if item and (host := labels_in(item).get(HOST)):
         subjects.append(("host", host))
@@ -39,9 +48,21 @@ def doubt_about(need: Need, item: Item, summary: InventorySummary, controls: Con
             pool_label(r) for r in rules if isinstance(r, Budget | Brake)
         }
         if deciding:
-            reason = doubt_reason(labels, min(deciding))
-            return Block("in_doubt", reason, "", LOOK_AGAIN_S, PageKey("in_doubt", need.kind), 0)
+            return _block(need, doubt_reason(labels, min(deciding)))
     return None
+
+
+def _block(need: Need, reason: str) -> Block:
+    return Block("in_doubt", reason, "", LOOK_AGAIN_S, PageKey("in_doubt", need.kind), 0)
+
+
+def _rests_on_silence(policy: Policy, need: Need) -> bool:
+    return any(
+        policy.conditions[name].silent_for_s
+        for premise in policy.actions[need.kind].when
+        if premise.state == "firing"
+        for name in policy.members(premise.condition)
+    )
 
 
 def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Iterator[Selector]:

@@ -116,6 +116,7 @@ class FleetSummary:
         self.targets = {of: sort.slots for of, sort in sorts.items()}
         self.protected = {of: sort.having["protected"] for of, sort in sorts.items()}
         self.labels_in_doubt = {of: sort.having["labels_in_doubt"] for of, sort in sorts.items()}
+        self.missing = {of: sort.having["missing"] for of, sort in sorts.items()}
         self.tenants_by_label = sorts["tenant"].having["by_label"]
         self._racks, self._stand_in_pools = SlotSets(), dict[int, str]()
         self._first_stand_in: dict[str, int] = {}

@@ -33,6 +33,7 @@ from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.notifier import Notifier
 from galewatch.policy.catalog import Key
 from galewatch.policy.parse import parse_accepted_policy
+from galewatch.policy.sites.names import key_at
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link
 
@@ -163,13 +164,13 @@ class Backend:
                 for key, (is_absent, instance) in zip(keys, pairs, strict=True)
             ]
 
-        patience_s = self.settings.policy.unknown_after_s
-        for example in self.unmatched.review(are_unknown, now, patience_s):
+        patience_s, sites = self.settings.policy.unknown_after_s, self.settings.controls.sites
+        for example in self.unmatched.review(are_unknown, now, patience_s, sites):
             if example.instance:  # The catalog may have forgotten a pod that has just left.
                 await self.names.load_directory()
             if not self.names.directory.has_left(example.service, example.instance):
                 await self.warn(
-                    f"unmatched {example.signal}",
+                    key_at(f"unmatched {example.signal}", example.site_among(sites)),
                     f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"
                     f" leads to no action: {example}. `galewatch status` has more examples",
                 )

@@ -8,7 +8,7 @@ from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
 from galewatch.gate.state.controls import Controls
 from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.native.library import Integers
-from galewatch.policy.sites.names import UNNAMED, entry_at, prefix_of
+from galewatch.policy.sites.names import entry_at, prefix_of
 
 
 class SiteTables:
@@ -24,8 +24,13 @@ class SiteTables:
         if controls is self._controls:
             return
         self._controls = controls
-        matches = {name: site.match for name, site in controls.sites.items()}
-        if (matches := {UNNAMED: controls.site(UNNAMED).match} | matches) != self.routes.matches:
+        # An unset site keeps its match, so that its series reach no namesake, until another site takes it.
+        taken = {site.match for site in controls.all_sites if site.is_set}
+        matches = {
+            site.name: site.match if site.is_set or site.match not in taken else ()
+            for site in controls.all_sites
+        }
+        if matches != self.routes.matches:
             self.routes = SiteRoutes(matches)
         by_site = {site: source.scrape_intervals_s for site, source in controls.sources.items()}
         if by_site != self._by_site:

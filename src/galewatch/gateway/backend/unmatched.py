@@ -7,13 +7,14 @@ events, as when a label makes a new name for each. It does no IO.
 
 import heapq
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from itertools import islice, zip_longest
 
 import msgspec
 
 from galewatch.native.events import items_in, names_in
 from galewatch.policy.catalog import Catalog, Key, Numbers
+from galewatch.policy.sites.names import site_of
 
 FOLLOWED_MAX = 10_000
 """For each signal."""
@@ -44,6 +45,9 @@ class Example(msgspec.Struct, omit_defaults=True):
     host: str | None = None
     tenant: str | None = None
     instance: str | None = None
+
+    def site_among(self, named_sites: Container[str]) -> str:
+        return site_of(self.service or self.host or self.tenant or self.instance or "", named_sites)
 
     def __str__(self) -> str:
         names = {"service": self.service, "host": self.host, "tenant": self.tenant}
@@ -122,10 +126,13 @@ class Unmatched:
         else:
             self.events += count
 
-    def review(self, are_unknown: AreUnknown, now: float, patience_s: float) -> list[Example]:
-        """`are_unknown` must be up to date. Returns one that has lasted and goes on, for each such signal."""
+    def review(
+        self, are_unknown: AreUnknown, now: float, patience_s: float, sites: Container[str] = ()
+    ) -> list[Example]:
+        """`are_unknown` must be up to date. Returns one that has lasted and goes on, for each signal and site
+        that has any."""
         self._unpack()
-        lasting, self._recent, self.last_reviewed = dict[str, Example](), [], 0
+        lasting, self._recent, self.last_reviewed = dict[tuple[str, str], Example](), [], 0
         for signal, followed in list(self._followed.items()):
             suspects = self._suspects.pop(signal, Counter())
             _forget(followed, now - FORGOTTEN_AFTER * patience_s, len(followed))
@@ -146,12 +153,12 @@ class Unmatched:
                     if name not in followed and len(followed) < FOLLOWED_MAX:
                         followed[name] = Example(signal, 0, now, now, *_cut(name, SHOWN_CHARACTERS_MAX))
                         if self._is_outweighed(signal, now, patience_s):
-                            lasting.setdefault(signal, followed[name])
+                            lasting.setdefault((signal, followed[name].site_among(sites)), followed[name])
                     if seen := followed.get(name):
                         followed.move_to_end(name)
                         seen.events, seen.last_seen = seen.events + count, now
                         if now - seen.first_seen >= patience_s:
-                            lasting.setdefault(signal, seen)
+                            lasting.setdefault((signal, seen.site_among(sites)), seen)
             newest = islice(reversed(followed.values()), SHOWN_MAX)
             self._recent += (seen for seen in newest if now - seen.last_seen <= patience_s)
             if not followed:

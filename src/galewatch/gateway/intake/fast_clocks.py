@@ -12,6 +12,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Rows
 from galewatch.gateway.backend.backend import Backend
 from galewatch.policy.catalog import STRAY
+from galewatch.policy.sites.names import key_at
 
 AHEAD_S_MAX = 15.0
 """A sender goes unheard for no longer than its clock was ahead, so up to this it is only late."""
@@ -32,4 +33,5 @@ async def warn_if_ahead(backend: Backend, rows: Rows) -> None:
                     "future. Put its sender's clock right, and hold its targets for as long again, since "
                     "what it then sends may go unheard"
                 )
-                await backend.warn("fast_clock", summary)
+                site = backend.settings.controls.site_of(next(filter(None, subject), ""))
+                await backend.warn(key_at("fast_clock", site), summary)
