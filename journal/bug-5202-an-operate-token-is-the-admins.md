@@ -20,6 +20,9 @@ The first version noted it at the hand-over. A gateway that had read the table j
 A snapshot that 0.10.0 wrote lacks the number. A request from 0.9.0's time then counts as new, as it did in 0.10.0, and gets no more than it asks for.
 An `admin` token that this release makes in the seconds before its gates take over from 0.9.0 is counted among the old ones.
 
+**What the test then found.** Taken as new, the second request still got the first one's secret, since both roles went into it as the word `operate`. So a revoked operator's secret could come back as an admin's.
+If the other role has used the secret, the roles now go into it by today's names. Otherwise it is made as in 0.10.0, so that both releases answer one request alike.
+
 **Test.** `test_a_request_for_an_operator_repeats_only_one_that_0_9_0_took`, in `tests/formats/test_tokens_across_upgrades.py`, upgrades a real 0.9.0 and a real 0.10.0.
 
 **Cost.** One number in the ledger's snapshot, and for each new token a pass over at most 40,000 old receipts.

@@ -42,9 +42,13 @@ def test_a_request_for_an_operator_repeats_only_one_that_0_9_0_took(tmp_path, re
 
         admins = create(cluster, "bob", "admin")
         assert admins and create(cluster, "bob", "operate") is None
-        assert create(cluster, "bot", "admin")
-        cluster.json("POST", "/v1/tokens/revoke", {"name": "bot"})
-        assert cluster.ask("GET", "/v1/tokens", token=create(cluster, "bot", "operate"))[0] == 403
+        for roles in ("admin", "operate"), ("operate", "admin"):
+            revoked = create(cluster, name := "-then-".join(roles), roles[0])
+            cluster.json("POST", "/v1/tokens/revoke", {"name": name})
+            second = create(cluster, name, roles[1])
+            statuses = [cluster.ask("GET", "/v1/tokens", token=token)[0] for token in (revoked, second)]
+            assert statuses == [401, 200 if roles[1] == "admin" else 403]
+            assert create(cluster, name, roles[1]) == second
 
 
 def test_logins_that_either_release_has_ended_stay_ended(tmp_path):

@@ -83,14 +83,18 @@ async def post_token(request: web.Request) -> web.Response:
         lifetime = [] if given.expires_s is None else [str(given.expires_s)]
         roles = *grant.roles_of_0_9, *map(str, grant.later_rights)
         parts = str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
-        return [oldest, made_from(rights, *parts)]
+        return [oldest, made_from(rights, *parts), made_from(rights, *parts, repr(grant.roles))]
 
     # It may repeat an order from before an upgrade, when `operate` meant today's `admin`.
     as_of_0_9 = [Right("admin") if right == Right("operate") else right for right in rights]
     today = each_making(rights)
     repeats = [one for one in today if tokens.table.receipt_for(one[1]) is not None]
     repeats += [one for one in each_making(as_of_0_9) if tokens.table.is_of_0_9(one[1])]
-    token, grant = repeats[0] if repeats else today[-1]
+    # The usual making, which 0.10.0 shares, gives `admin` and `operate` one secret. The last one does not.
+    twins = (each_making([Right(role)])[1] for role in ("admin", "operate"))
+    _, usual, apart = today
+    is_used = any(secret == usual[0] and tokens.table.receipt_for(twin) is not None for secret, twin in twins)
+    token, grant = repeats[0] if repeats else apart if is_used else usual
     if grant.later_rights:
         await check_members_keep_rights(backend)
     check_generation(request, grant)
