@@ -1,9 +1,10 @@
 """Says what one of a benchmark's separate machines spent its time on, in the ordinary load and in a storm.
 
-    python benchmarks/scale/machine_time.py PID HOST:PORT [FROM_S:UNTIL_S ...]
+    python benchmarks/scale/machine_time.py PID HOST:PORT CLIENT [FROM_S:UNTIL_S ...]
 
-PID is its `galewatch node`, and HOST:PORT is the benchmark's `--meet`. It prints a line of JSON for each span
-of the run. `cores` divides the machine's cores. `threads` gives each process's role, and the shares of the
+PID is its `galewatch node`. HOST:PORT and CLIENT are the benchmark's `--meet` and `--client`.
+It prints a line of JSON for each span of the run.
+`cores` divides the machine's cores. `threads` gives each process's role, and the shares of the
 time in which its main thread ran, and had work but no core. For the rest of the time it waited for others.
 """
 
@@ -49,9 +50,9 @@ def between(earlier, later):
     }
 
 
-def main(pid, meet, *spans):
+def main(pid, meet, client, *spans):
     gauge_ms = round(1000 * gauge())
-    start = Meeting(*parse_address(meet)).await_start()
+    start = Meeting.at(*parse_address(meet), Path(client)).await_start()
     spans = [tuple(map(float, span.split(":"))) for span in spans] or [(0, start.duration_s)]
     readings = {}
     for moment in sorted({moment for span in spans for moment in span}):

@@ -49,7 +49,8 @@ def run(tmp_path_factory):
             common = "bench", "hard-storm", *fleet, "--duration", 15, "--client", cluster.client, *meet
             common += "--target", target, "--read-back", ALL_PAGES, "--processes", 2
             commands = [(*common, "--shard", f"{n}/2", "--keep", folder / f"shard{n}") for n in (1, 2)]
-            commands += [("bench-usage", name, cluster.pid(name), *meet) for name in cluster.names]
+            usage = *meet, "--client", cluster.client
+            commands += [("bench-usage", name, cluster.pid(name), *usage) for name in cluster.names]
             with ThreadPoolExecutor(len(commands)) as pool:
                 return list(pool.map(lambda command: galewatch(*command), commands))
 

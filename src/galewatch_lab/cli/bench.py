@@ -187,7 +187,7 @@ def bench(
     )
     processes = processes or min(CORES, processes_needed(plan.workload, plan.flood_per_s, share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
-    meeting = Meeting(*parse_address(meet, "--meet")) if meet else None
+    meeting = Meeting.at(*parse_address(meet, "--meet"), client) if meet and client else None
     # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
     with workspace(keep, Path.cwd()) as folder:
         record = folder / "record"
@@ -242,11 +242,12 @@ def bench_usage(
     name: Annotated[str, Argument(help="This machine's name in the cluster.")],
     pid: Annotated[int, Argument(min=1, help="The process id of its `galewatch node`.")],
     meet: Annotated[str, Option(metavar="HOST:PORT", help="The benchmark's.")],
+    client: Annotated[Path, Option(help="The client.json that the load machines have.")],
 ) -> None:
     """Measure one of a benchmark's separate machines, and deliver that to the first load machine."""
     if not psutil.pid_exists(pid):
         raise InvalidInput(f"there is no process {pid}")
-    meeting, gauge_s = Meeting(*parse_address(meet, "--meet")), gauge()
+    meeting, gauge_s = Meeting.at(*parse_address(meet, "--meet"), client), gauge()
     start = meeting.await_start()
     end = start.time + start.duration_s
     usage = uvloop.run(measure_processes(lambda: of_machines({name: pid}), start.time, end))
