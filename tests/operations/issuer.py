@@ -1,4 +1,7 @@
-"""An OpenID Connect issuer on loopback, with the code flow and the device flow. It signs in one person."""
+"""An OpenID Connect issuer on loopback, with the code flow and the device flow. It signs in one person.
+
+Both flows require PKCE, and one poll of each device flow fails.
+"""
 
 import base64
 import contextlib
@@ -44,7 +47,8 @@ class Issuer:
             case "/keys":
                 public = jwt.algorithms.RSAAlgorithm.to_jwk(self.key.public_key(), as_dict=True)
                 return 200, {"keys": [public | {"kid": self.key_id, "alg": alg} for alg in self.algorithms]}
-            case "/device":
+            case "/device" if fields.get("code_challenge_method") == "S256":
+                self._authorized = fields
                 return 200, {
                     "device_code": "d",
                     "user_code": "ABCD",
@@ -54,8 +58,10 @@ class Issuer:
             case "/auth":
                 self._authorized = fields
                 return 302, f"{fields['redirect_uri']}?{urlencode({'code': 'c', 'state': fields['state']})}"
-            case "/token" if fields.get("device_code") == "d":
+            case "/token" if fields.get("device_code") == "d" and self._proves_its_challenge(fields):
                 self._polls += 1
+                if self._polls % 3 == 2:
+                    return 502, {}
                 return (
                     (400, {"error": "authorization_pending"})
                     if self._polls % 3
@@ -68,7 +74,7 @@ class Issuer:
     def _proves_its_challenge(self, fields):
         challenge = base64.urlsafe_b64encode(hashlib.sha256(fields["code_verifier"].encode()).digest())
         wanted = self._authorized.get("code_challenge"), self._authorized.get("redirect_uri")
-        return (challenge.decode().rstrip("="), fields["redirect_uri"]) == wanted
+        return (challenge.decode().rstrip("="), fields.get("redirect_uri")) == wanted
 
 
 @contextlib.contextmanager

@@ -162,3 +162,27 @@ def test_the_console_signs_in_by_the_code_flow(issuer, console, cluster):
 def test_an_unsafe_setting_is_refused(cluster, changes, cause):
     setting = {"issuer": "https://sso.example", "client_id": "galewatch", "groups": GROUPS} | changes
     assert cause in galewatch(cluster, "settings", "set", "oidc", json.dumps(setting)).err
+
+
+def test_the_setting_has_room_for_hundreds_of_teams(cluster, issuer):
+    groups = {
+        str(uuid.UUID(int=n)): {"role": "operate", "select": [f"team=payments-{n}"]} for n in range(400)
+    }
+    setting = {"issuer": issuer.url, "client_id": "galewatch", "groups": groups}
+    ok(cluster, "settings", "set", "oidc", json.dumps(setting))
+    assert standing(cluster, log_in(cluster, issuer.sign(groups=[*groups][-1:]))) == [True]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        (
+            "oidc",
+            '{"issuer": "https://a", "client_id": "g", "groups": {"a": {"role":"read","role":"admin"}}}',
+        ),
+        ("reasoner", '{"median_s": 1, "median_s": 2}'),
+        ("site.east", '{"match": ["cluster=first"], "match": ["env=second"]}'),
+    ],
+)
+def test_a_repeated_key_is_refused(cluster, name, value):
+    assert "twice" in galewatch(cluster, "settings", "set", name, value).err

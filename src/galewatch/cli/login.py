@@ -1,6 +1,9 @@
 """`login`, which signs a person in by OAuth's device flow (RFC 8628)."""
 
 import asyncio
+import base64
+import hashlib
+import secrets
 import time
 
 import aiohttp
@@ -49,10 +52,12 @@ async def _id_token(how: Json) -> str:
     if not (how["device_authorization_endpoint"] and how["token_endpoint"]):
         raise InvalidInput("the issuer does not offer the device flow: sign in with the console instead")
     client = {"client_id": how["client_id"]}
+    # An issuer that requires PKCE of the console may require it here too. Any other ignores these fields.
+    verifier = secrets.token_urlsafe(32)
+    challenge = base64.urlsafe_b64encode(hashlib.sha256(verifier.encode()).digest()).decode().rstrip("=")
+    asked = {"scope": how["scope"], "code_challenge": challenge, "code_challenge_method": "S256"}
     async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PATIENCE_S)) as session:
-        answer = begun = await _post(
-            session, how["device_authorization_endpoint"], client | {"scope": how["scope"]}
-        )
+        answer = begun = await _post(session, how["device_authorization_endpoint"], client | asked)
         if begun.device_code:
             typer.echo(
                 printable(f"Open {begun.verification_uri} and enter the code {begun.user_code}"), err=True
@@ -60,11 +65,16 @@ async def _id_token(how: Json) -> str:
         poll = client | {
             "grant_type": "urn:ietf:params:oauth:grant-type:device_code",
             "device_code": begun.device_code,
+            "code_verifier": verifier,
         }
         interval_s, deadline = begun.interval, time.monotonic() + begun.expires_in
         while begun.device_code and time.monotonic() < deadline:
             await asyncio.sleep(interval_s)
-            answer = await _post(session, how["token_endpoint"], poll)
+            try:
+                answer = await _post(session, how["token_endpoint"], poll)
+            except Unavailable as error:  # The person may still be typing, so the next poll may do.
+                answer, interval_s = _Answer(error=str(error)), min(2 * interval_s, interval_s + SLOWER_BY_S)
+                continue
             if answer.id_token:
                 return answer.id_token
             if answer.error not in ("authorization_pending", "slow_down"):
@@ -78,6 +88,8 @@ async def _id_token(how: Json) -> str:
 async def _post(session: aiohttp.ClientSession, url: str, form: dict[str, str]) -> _Answer:
     try:
         async with session.post(url, data=form, allow_redirects=False) as response:
+            if response.status >= 500 or response.status == 429:
+                raise Unavailable(f"the issuer answered {response.status} at {url}")
             return msgspec.json.decode(await response.read(), type=_Answer)
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
         raise Unavailable(f"the issuer gave no usable answer at {url}: {error!r}") from None

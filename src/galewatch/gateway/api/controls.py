@@ -150,10 +150,12 @@ class Resolution(Reasoned):
 
 class SettingOrder(Reasoned):
     name: Annotated[str, Meta(extra_json_schema={"pattern": records.SETTING_NAME})]
-    value: Annotated[str, Meta(max_length=settings.VALUE_MAX)] | None
+    value: Annotated[str, Meta(max_length=sign_on.CHARACTERS_MAX)] | None
     """Null unsets it. A URL's user, password and query go to a file on each machine, and are not logged."""
 
     def __post_init__(self) -> None:
+        if len(self.value or "") > (most := settings.value_max(self.name)):
+            raise ValueError(f"value: this setting may have at most {most} characters")
         if not re.match(records.SETTING_NAME, self.name):  # msgspec's own error would quote the pattern.
             raise ValueError(
                 f"`name` must be {', '.join(records.SETTINGS)}, actuator.NAME, receiver.NAME, "

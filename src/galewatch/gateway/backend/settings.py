@@ -26,6 +26,7 @@ from galewatch.gate.state.served_kinds import check_kinds
 from galewatch.gate.state.sites import SiteFields
 from galewatch.gateway.backend import sign_on
 from galewatch.ingest import site_match
+from galewatch.json_text import decode_written
 from galewatch.log.archive.archive import check_address
 from galewatch.log.ledger import retention
 from galewatch.policy.schema import Policy
@@ -48,6 +49,10 @@ class _TypedSite(msgspec.Struct, forbid_unknown_fields=True):
     match: str | list[str] | None = None
 
 
+def value_max(name: SettingName) -> int:
+    return sign_on.CHARACTERS_MAX if name == sign_on.SETTING else VALUE_MAX
+
+
 def check_any(
     name: SettingName, value: str, policy: Policy, tag: str
 ) -> tuple[str, list[CredentialsRequest]]:
@@ -56,7 +61,7 @@ def check_any(
         text, secret = check(name, value, policy, tag)
         return text, [secret] if secret else []
     try:
-        typed = msgspec.json.decode(value.removeprefix("\ufeff"), type=_TypedSite)
+        typed = decode_written(value.encode(), _TypedSite)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise InvalidInput(
             f"a site is a JSON object with any of inventory, prometheus, actuator and match: {error}"
@@ -103,8 +108,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         sign_on.SETTING,
     ):  # JSON, which may come from a file with several lines.
         value = re.sub(r"[\r\n\t]+", " ", value.removeprefix("\ufeff"))
-    if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
-        raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
+    if not 0 < len(value) <= value_max(name) or not value.isprintable():
+        raise InvalidInput(f"the {name} must be 1 to {value_max(name)} printable characters")
     if name == "reasoner":
         return reasoner.check(value, f"{name}-{tag}")
     if role_of(name) == "receiver":

@@ -9,10 +9,13 @@ from msgspec import Meta
 from yarl import URL
 
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 from galewatch.log.ledger.tokens import SCOPED_ROLES, Right
 from galewatch.matchers import as_typed, canonical
 
 SETTING = "oidc"
+CHARACTERS_MAX = 50_000
+"""Of the setting. That is some 500 teams, and fits in a request."""
 EMAIL_CHARACTERS_MAX = 254
 
 _Text = Annotated[str, Meta(min_length=1, max_length=2000)]
@@ -61,7 +64,7 @@ def parsed(text: str | None) -> SignOn | None:
 def checked(text: str) -> str:
     """Returns the setting as it is to be logged."""
     try:
-        setting = msgspec.json.decode(text, type=SignOn)
+        setting = decode_written(text.encode(), SignOn)
     except msgspec.DecodeError as error:
         raise InvalidInput(f"{SETTING} is a JSON object with issuer, client_id and groups: {error}") from None
     if not is_safe_address(setting.issuer) or "?" in setting.issuer:

@@ -17,6 +17,7 @@ from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.urls import parse_http_url
 from galewatch.cluster.config import ZONES, Calls, ModelSettings, ReasonerSettings
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 
 ENTRY_POINTS = "galewatch.reasoners"
 PYTHON = "python:"
@@ -30,7 +31,7 @@ def parse(text: str | None) -> ReasonerSettings:
     if text and text.lower().startswith(("http://", "https://", PYTHON)):
         return with_models((ModelSettings(text),))
     try:
-        settings = msgspec.json.decode(text or "{}", type=ReasonerSettings)
+        settings = decode_written((text or "{}").encode(), ReasonerSettings)
         is_unsaid = settings.models and "calls" not in msgspec.json.decode(text or "{}")
         return with_models(settings.models) if is_unsaid else settings
     except (msgspec.DecodeError, RecursionError) as error:
