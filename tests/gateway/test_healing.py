@@ -56,6 +56,7 @@ def test_the_gates_list_a_successor_only_once_its_forerunner_has_no_vote():
     listed = [*VOTERS, SPARE]
     assert unlisted_successions(Members(JOINING.machines, None, "n1"), listed) == []
     assert unlisted_successions(Members(JOINING.machines[1:]), listed) == [(VOTERS[0], SPARE.as_member())]
+    assert unlisted_successions(Members(JOINING.machines[1:]), VOTERS, retired=[SPARE])
 
 
 def test_a_worker_of_the_chart_is_never_promoted(tmp_path):

@@ -37,7 +37,11 @@ def test_5320_a_replaced_member_with_an_empty_disk_knows_that_the_log_exists(rea
 @with_control("is_drill", True, False, "5321: to a client, a plain copy is the cluster after a move")
 def test_5321_a_copy_takes_no_order_that_was_meant_for_its_original(is_drill):
     cluster = Cluster(1, "c", [], "token", "secret", False)
-    cluster = msgspec.structs.replace(cluster, drill=True, generation=9) if is_drill else cluster
+    cluster = (
+        msgspec.structs.replace(cluster, drill=True, generation=9, originals_signs=["sighting-0"])
+        if is_drill
+        else cluster
+    )
     backend, taken = SimpleNamespace(local_machine=SimpleNamespace(cluster=cluster)), []
 
     async def stop(request):

@@ -102,6 +102,20 @@ def test_a_successor_without_its_note_takes_up_its_role_though_nobody_leads(tmp_
     assert n6.in_present_role().machine.holds_log == bool(sign)
 
 
+@pytest.mark.parametrize("is_learner", [False, True])
+def test_a_worker_that_becomes_a_learner_sets_aside_the_log_that_it_once_held(
+    tmp_path, monkeypatch, is_learner
+):
+    n6 = replace(Scene(tmp_path).local_machines["n6"], data=folder(tmp_path / "n6", LOG))
+    voters, new = n6.cluster.log_machines, n6.machine.as_member()
+    members = Members(voters, new, "n1") if is_learner else Members([*voters[1:], new])
+    client = SimpleNamespace(membership=lambda: asyncio.sleep(0, members), close=list)
+    monkeypatch.setattr(role, "LOOK_EVERY_S", 0)
+    monkeypatch.setattr(role, "LogClient", lambda _: client)
+    asyncio.run(role.until_role_changes(n6))
+    assert [log.parent.name for log in n6.data.rglob("log")] == ["before-promotion" if is_learner else "n6"]
+
+
 @pytest.mark.parametrize("is_healed", [False, True])
 def test_a_member_with_an_empty_disk_learns_of_successors_from_its_folders_workers(tmp_path, is_healed):
     scene, tasks = Scene(tmp_path), []

@@ -111,7 +111,10 @@ def recover(
         typer.echo(_report(found, machines, logged))
         # The record of a drill's purpose may have expired, or be only in its archive.
         was_drill = found.is_drill or (bool(old.drill) and found.generation >= old.generation)
-        seems_drill = was_drill or bool(old.drill and found.drills) or bool(left_behind(found, machines))
+        named = [] if old.drill else old.log_machines
+        seems_drill = (
+            was_drill or bool(old.drill and found.drills) or bool(left_behind(found, machines, named))
+        )
         is_drill = seems_drill if take_over is None else not take_over
         if is_drill or was_drill:
             typer.echo(_DRILL if is_drill else _FROM_A_DRILL)
@@ -130,7 +133,7 @@ def recover(
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
         cluster = _as_drill(cluster, found, logged) if is_drill else _as_take_over(cluster)
         new_authority = prepare_certificates(folder, cluster)
-        cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
+        cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False, named)
     if is_drill:
         logged.settings = without_outlets(logged.settings)
     for complaint in _gather_credentials(folder, paths, logged):

@@ -217,8 +217,11 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def drill_number(self) -> int:
-        """Tells a drill from its original, whose number is 0, and from other drills."""
-        return self.generation if self.drill else 0
+        """Tells a drill from its original, whose number is 0, and from other drills.
+
+        One that 0.10.0 made, which noted no signs, has 0 too, since that is what its clients say.
+        """
+        return self.generation if self.drill and self.originals_signs else 0
 
     @property
     def first_token_digest(self) -> str:

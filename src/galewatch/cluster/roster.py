@@ -33,12 +33,16 @@ class RosterFile(msgspec.Struct, frozen=True):
 
 
 def read(local_machine: LocalMachine) -> RosterFile:
-    return in_data(local_machine.data) or RosterFile(0, local_machine.cluster.machines)
+    return _in_file(local_machine.roster) or RosterFile(0, local_machine.cluster.machines)
 
 
 def in_data(data: Path) -> RosterFile | None:
+    return _in_file(data / ROSTER)
+
+
+def _in_file(path: Path) -> RosterFile | None:
     try:
-        return msgspec.json.decode((data / ROSTER).read_bytes(), type=RosterFile)
+        return msgspec.json.decode(path.read_bytes(), type=RosterFile)
     except (OSError, msgspec.DecodeError):
         return None
 

@@ -17,6 +17,7 @@ from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api as log_api
 from galewatch.log.client import LogClient
+from galewatch.recovery.install import set_log_aside
 from galewatch.recovery.remains import holds_entries, origin
 from galewatch.wire import machine as supervisor_api
 from galewatch.wire.fanout import Fanout
@@ -48,12 +49,14 @@ async def until_role_changes(local_machine: LocalMachine) -> None:
         for look in itertools.count():
             await asyncio.sleep(LOOK_EVERY_S)
             try:
-                is_member = any(one.name == own.name for one in (await client.membership()).machines)
-                has_heard_a_leader = True
+                members, has_heard_a_leader = await client.membership(), True
+                is_member = any(one.name == own.name for one in members.machines)
+                is_learner = is_member and not members.votes(own.name)
             except Unavailable:
                 await _copy_a_newer_roster(local_machine, supervisors, look)
                 is_member = own.holds_log or (not has_heard_a_leader and await _seems_a_member(local_machine))
-            if is_member != own.holds_log and _note_role(local_machine, is_member):
+                is_learner = False
+            if is_member != own.holds_log and _note_role(local_machine, is_member, is_learner):
                 log.warning("%s is now a %s", own.name, "member of the log" if is_member else "worker")
                 return
 
@@ -97,8 +100,10 @@ async def look_for_successors(local_machine: LocalMachine) -> None:
             ) from None
 
 
-def _note_role(local_machine: LocalMachine, is_member: bool) -> bool:
+def _note_role(local_machine: LocalMachine, is_member: bool, is_learner: bool) -> bool:
     try:
+        if is_learner:
+            set_log_aside(local_machine.data)
         if is_member:
             local_machine.promotion.parent.mkdir(exist_ok=True)
             write_file(local_machine.promotion, b"")

@@ -92,13 +92,23 @@ def _note_taken(local_machine: LocalMachine) -> None:
             shutil.rmtree(local_machine.recovered.parent, ignore_errors=True)
 
 
+def set_log_aside(data: Path) -> None:
+    """For a worker that becomes a learner. What it held as a member may be of a history that was given up."""
+    if holds_entries(data):
+        _move([data / name for name in ("gate", "seals", "log") if (data / name).exists()], data, "promotion")
+
+
 def _set_aside(local_machine: LocalMachine) -> None:
-    before = local_machine.data / f"{_BEFORE}{local_machine.cluster.generation}"
     ours = parts(local_machine.data)
     if local_machine.cluster.drill:
         ours = [
             local_machine.data / name for name in _PAGING_FILES if (local_machine.data / name).exists()
         ] + ours
+    _move(ours, local_machine.data, str(local_machine.cluster.generation))
+
+
+def _move(ours: list[Path], data: Path, occasion: str) -> None:
+    before = data / f"{_BEFORE}{occasion}"
     for path in ours:
         before.mkdir(exist_ok=True)
         target = before / path.name
@@ -107,8 +117,8 @@ def _set_aside(local_machine: LocalMachine) -> None:
         path.rename(target)
     if ours:
         sync(before)
-        sync(local_machine.data)
-        log.warning("the data from before the recovery is kept in %s, which may be deleted", before)
+        sync(data)
+        log.warning("the earlier data is kept in %s, which may be deleted", before)
 
 
 def _take(source: Path, data: Path, may_move: bool) -> None:

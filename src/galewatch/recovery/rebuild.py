@@ -7,6 +7,7 @@ takes any notice of the rest, so a recovery that was interrupted can simply be r
 import contextlib
 import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -32,8 +33,18 @@ from galewatch.recovery.salvage import Salvage
 AUTHOR = "recover"
 
 
-def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> Cluster:
-    """`token` works afterwards. It must be new, or one that `operators_grant` finds."""
+def rebuild(
+    folder: Path,
+    cluster: Cluster,
+    found: Salvage,
+    token: str,
+    revoke_tokens: bool,
+    named: Sequence[Machine] = (),
+) -> Cluster:
+    """`token` works afterwards. It must be new, or one that `operators_grant` finds.
+
+    `named` are the members that the folder had until now.
+    """
     terms = [entry.term for remains in found.sources for entry in remains.unsealed.values()]
     known = found.generation, cluster.generation, *(found.members.forebears if found.members else ())
     members = successor(
@@ -45,7 +56,11 @@ def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_t
     for part in "data/log", "pending":
         (recovered / part).mkdir(parents=True)
     _write_log(
-        recovered / "data" / "log", cluster, members, found, _orders(cluster, found, token, revoke_tokens)
+        recovered / "data" / "log",
+        cluster,
+        members,
+        found,
+        _orders(cluster, found, token, revoke_tokens, named),
     )
     _copy_derived(recovered / "data", found)
     listed = listing(recovered / "data")
@@ -59,13 +74,15 @@ def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_t
     return cluster
 
 
-def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> list[Record]:
+def _orders(
+    cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool, named: Sequence[Machine]
+) -> list[Record]:
     cause = (
         f"it was recovered from {len(found.sources)} data folder(s), "
         f"for certain up to position {found.committed.last}"
     )
     purpose: Purpose = "drill" if cluster.drill else "take_over"
-    former = [] if cluster.drill else left_behind(found, cluster.machines)
+    former = [] if cluster.drill else left_behind(found, cluster.machines, named)
     held = operators_grant(token, cluster, found)
     # No grant can have the first token's name. So if that one is kept, the others are revoked one by one.
     revokes_all = revoke_tokens and not (held and held.name == FIRST_TOKEN)
@@ -85,13 +102,17 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     return orders
 
 
-def left_behind(found: Salvage, machines: list[Machine]) -> list[Machine]:
-    """The members whose addresses none of these machines has, if they are enough to go on as a cluster."""
-    if (members := found.members) is None:
-        return []
+def left_behind(found: Salvage, machines: list[Machine], named: Sequence[Machine] = ()) -> list[Machine]:
+    """The members whose addresses none of these machines has, if they are enough to go on as a cluster.
+
+    The log and the folder each name members, and either may be the newer, so both count.
+    """
     taken = {(machine.host, machine.port) for machine in machines}
-    left = [member for member in members.machines if (member.host, member.port) not in taken]
-    return left if len(left) >= members.majority else []
+    former: list[Machine] = []
+    for members in filter(None, (found.members, Members(list(named)))):
+        left = [member for member in members.machines if (member.host, member.port) not in taken]
+        former += left if len(left) >= members.majority else []
+    return list(dict.fromkeys(former))
 
 
 def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | None:

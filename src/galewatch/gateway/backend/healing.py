@@ -19,9 +19,10 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NoReturn
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import Machine, Port
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import records
@@ -66,9 +67,14 @@ async def has_lost_its_learner(backend: Backend, members: Members) -> bool:
     return members.joining.name in lost_members(members, absences, heal_after_s(backend.settings.controls))
 
 
-def unlisted_successions(members: Members, listed: list[Machine]) -> list[tuple[Machine, Machine]]:
-    """Returns each former member that the gates still list, with the worker that has taken its place."""
-    successors = {voter.zone: voter for voter in members.voters if voter.as_worker() in listed}
+def unlisted_successions(
+    members: Members, listed: list[Machine], retired: Sequence[Machine] = ()
+) -> list[tuple[Machine, Machine]]:
+    """Returns each former member that the gates still list, with the worker that has taken its place.
+
+    That worker is among the `retired` if its removal crossed with its choice. It holds the log all the same.
+    """
+    successors = {voter.zone: voter for voter in members.voters if voter.as_worker() in (*listed, *retired)}
     former = [machine for machine in listed if machine.holds_log and not members.votes(machine.name)]
     return [(machine, successors[machine.zone]) for machine in former if machine.zone in successors]
 
@@ -150,7 +156,9 @@ class Healer:
         await backend.names.reach_settings(await backend.head_index())
         listed, after_s = backend.settings.machines, heal_after_s(backend.settings.controls)
         members = await backend.log.membership()
-        if successions := unlisted_successions(members, listed):
+        is_settled = all(members.votes(one.name) for one in listed if one.holds_log)
+        retired = [] if is_settled else roster.read(backend.local_machine).retired
+        if successions := unlisted_successions(members, listed, retired):
             await self._enlist(*successions[0])
             return
         absences = await self._logs.ask(members.voters, log_api.ABSENCES, None)
@@ -161,6 +169,9 @@ class Healer:
         overdue = [member for member in lost if self._zones.has_waited(member.name, after_s, now)]
         if (chosen := self._turns.choose(overdue, spares)) and await self._has_all_history():
             member, spare = chosen
+            await backend.names.reach_settings(await backend.head_index())
+            if spare not in backend.settings.machines:
+                return  # It was removed while the others were asked.
             log.warning("the member %s is lost, so %s takes its place", member.name, spare.name)
             await backend.log.begin_replacement(member.name, spare.as_member(), members.joining)
 

@@ -7,6 +7,8 @@ Invariants:
 - A candidate that learns of a restart drops the votes that it has. One of them may come from a disk that has
   since been lost, whose member went on to ask its peers what it had promised before they heard of this
   election.
+- A candidate's term is above its generation's number, which is a Unix second. So no member of a history that
+  was given up has a log that seems more complete.
 
 A member is silent while it saves a term or a vote, which takes several syncs. So the time that it gives an
 election grows with the time that its own writes take, and doubles with each term that elects nobody.
@@ -33,6 +35,7 @@ class Election:
         self._deadline, self._stood_at = 0.0, -math.inf
         self._led_term = state.term
         """The last in which it knew of a leader."""
+        self._has_led = False
         self.restored = False
         """One of the votes of this election came from a member that was restored."""
         self._back_off()
@@ -75,14 +78,16 @@ class Election:
             self._vote_request(trial=True)
             self._count_trial()
 
-    def stand(self) -> None:
+    def stand(self, has_led: bool = False) -> None:
+        """One that `has_led` stands only for a higher term, and has begun any generation that was due."""
         state = self._state
         if self._may_stand():
-            state.store.promise(state.term + 1, state.name)
+            state.store.promise(max(state.term, state.members.generation) + 1, state.name)
+            self._has_led = has_led
             state.leader = None
             self._trial_votes.clear()
             self._votes, self._stood_at = {state.name}, state.now
-            self.restored = self._rejoin.restored
+            self.restored = self._rejoin.restored and not has_led
             self._back_off()
             self._vote_request(trial=False)
 
@@ -112,7 +117,7 @@ class Election:
     def on_vote(self, vote: Vote) -> None:
         if vote.granted and not vote.trial:  # Any other may answer a far older vote request.
             self._state.note_wall_clock(vote.sender, vote.wall, self._stood_at)
-            self.restored |= vote.restored
+            self.restored |= vote.restored and not self._has_led
         self.on_starts(vote.starts)
         votes = self._trial_votes if vote.trial else self._votes
         if vote.granted and votes:
@@ -136,6 +141,8 @@ class Election:
     def _back_off(self) -> None:
         state, settings = self._state, self._state.settings
         write_s = min(state.store.write_s, _WRITE_S_MAX)
-        doublings = min(max(0, state.term - self._led_term - 1), _DOUBLINGS_MAX)
+        doublings = min(
+            max(0, state.term - max(self._led_term, state.members.generation) - 1), _DOUBLINGS_MAX
+        )
         wait_s = settings.election_s + _WRITES_PER_ELECTION * write_s * 2**doublings
         self._deadline = max(self._deadline, state.now + wait_s * state.rng.uniform(0.4, 0.8))

@@ -244,7 +244,10 @@ class Member:
             (self._role if isinstance(self._role, Leader) else self._election).excuse(stall_s)
         self._rejoin.tick()
         if isinstance(self._role, Leader):
-            if self._role.has_quorum():
+            if self._role.needs_a_higher_term:
+                self._follow()
+                self._election.stand(has_led=True)
+            elif self._role.has_quorum():
                 self._role.tick()
             else:
                 self._follow()
