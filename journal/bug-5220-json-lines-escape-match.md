@@ -11,6 +11,15 @@ The marks are added after the rows are made. In `_hash_labels` they would have b
 
 **Tests.** `tests/runbooks/test_two_clusters.py` has the route `lines`, and `tests/sites/test_whose.py` compares all routes.
 
-**Cost.** Under a `match`, a body with labelled lines is decoded whole, as at a named site. Bodies of plain lines keep the native path.
+**Cost.** Under a `match`, a body with labelled lines is decoded whole, as at a named site. Bodies of plain lines keep the native path. These are microseconds of processor time to make one line's row, in one process, as the best of nine at a load average of 105:
+
+| Body | Before | With no `match` | With one |
+|---|---|---|---|
+| 10 plain lines | 1.5 | 1.7 | 1.9 |
+| 10,000 plain lines | 0.08 | 0.08 | 0.13 |
+| 10 lines with `cluster` | 11 | 12 | 12 |
+| 10,000 lines with `cluster` | 1.5 | 2.2 | 3.8 |
+
+Working out each line's mark afresh cost 3.0 and 5.0 in the last row, so a body now does it once for each cluster.
 
 **Not changed.** A gateway may use the old `match` for a moment after the order is answered, on any route. Counting that order as an edit would change the ledger's state, which members of 0.10.0 compute too.

@@ -143,14 +143,16 @@ class SiteRoutes:
 
     def _marked(self, rows: Rows, events: Sequence[Event]) -> Rows:
         """Gives plain rows their clusters' marks. It needs their `events` only if some site has a match."""
-        marks = np.zeros_like(rows.series)
+        marks, known = np.zeros_like(rows.series), dict[object, int]()
         for detail in rows.details:
             if (labels := detail.labels) and not (detail.is_unread or _CLUSTER_LABELS.isdisjoint(labels)):
                 match: Match = ()
                 if events:  # A copy has no event, but always has its names.
                     names = detail.key[1:] if detail.key else _subjects_of(events[detail.row])
                     match = self._match_at(next(filter(None, names), None))
-                marks[detail.row] = mark_under(match, labels)
+                if (key := (match, *map(labels.get, CLUSTER_LABELS))) not in known:
+                    known[key] = mark_under(match, labels)
+                marks[detail.row] = known[key]
         if rows.kinships is None or not marks.any():
             return rows
         return replace(rows, kinships=rows.kinships | provenance.of_marks(marks))
