@@ -25,7 +25,7 @@ def request_with(tmp_path, monkeypatch):
         backend = mock.AsyncMock(local_machine=local_machine_in(tmp_path))
         backend.log.membership.return_value.machines = in_log
         answers = {"read_json": body, "_enlisted": {one.name: one for one in listed}}
-        for name in *answers, "obey", "refuse", "_wait_until_unlisted":
+        for name in *answers, "obey", "refuse", "_wait_until_unlisted", "has_lost_its_learner":
             monkeypatch.setattr(machines, name, mock.AsyncMock(return_value=answers.get(name)))
         for name in "authorize", "key_of":
             monkeypatch.setattr(machines, name, lambda *_: "ann")
