@@ -8,4 +8,9 @@ The drains had ended there, but stayed `claimed`, and no new action reached that
 **Cause.** `Webhook.abort` answers a 400 or 404 by asking again at once without `abort`. The first call has just taken the only place, so the second gets 429, and the abort counts as unanswered.
 An unanswered abort waits in no queue. So every executor repeats each one, their first calls take every place, and their 429s keep the queue paused.
 
-**Status.** Open. Its test in `tests/known_bugs/test_core_of_0_11.py` is expected to fail.
+**Fix.** The refusal counts as the abort's answer, so each repeat waits in the queue. And where the plain question got 429, the webhook's client sends only that one for the attempt for five minutes, so a repeat is one call.
+Remembering for the whole webhook that it refuses the field was the other option. But one `unknown`, or a passing login page, would then have kept every later abort from it.
+
+**Tests.** `test_5204_*` in `tests/actuators/test_busy_servers.py` and `tests/executor/test_actuator_queue.py`.
+
+**Cost.** If the refusal was a passing fault, that machine repeats the abort up to five minutes later. It was not timed.

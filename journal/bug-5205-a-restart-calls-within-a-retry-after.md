@@ -6,4 +6,10 @@
 
 **Cause.** This is from reading. A new executor hears of a queue only from its keeper's next announcement, which comes every 2 s. It claims and calls before that.
 
-**Status.** Open. Its test in `tests/known_bugs/test_core_of_0_11.py` is expected to fail.
+**Fix.** Before its first step, an executor asks every member which queues it keeps, and what is left of their pauses.
+
+**Test.** `test_5205_*` in `tests/executor/test_queue_service.py`.
+
+**Cost.** A new executor starts up to a second later if a member hangs.
+
+**What is left.** A queue lives in its keeper's memory. If the keeper itself restarts, it hears of the pause only when another executor that has a call waiting asks it, which takes about a tenth of a second. That race was not staged.

@@ -5,6 +5,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec import structs
 
 from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.errors import InvalidInput
@@ -223,3 +224,58 @@ def test_real_machines_share_a_queue_whose_keeper_dies_and_a_stop_empties_it(tmp
         waiting = drain(*(f"h{rack}5" for rack in range(6, 14)))
         cluster.json("POST", "/v1/stop", {})
         assert [cluster.ended(decision) for decision in waiting].count("cancelled") >= 3
+
+
+def test_5083_a_rate_that_is_unset_limits_no_more():
+    storm = Storm(20, webhook := LimitedWebhook(1000), rate=0.016).run(5)
+    for executor in storm.executors.values():
+        executor.limits.set_rates({})
+    storm.run(10)
+    assert len(webhook.ran) == 20
+
+
+def test_5084_a_minute_after_its_last_429_an_actuator_is_soon_at_full_speed():
+    storm = Storm(400, webhook := LimitedWebhook(0, retry_after_s=20)).run(25)
+    webhook.rate = 1000
+    storm.run(90)
+    assert len(webhook.ran) == 400
+
+
+def test_5084_overdue_questions_and_new_actions_take_turns():
+    storm = Storm(8, webhook := LimitedWebhook(5, runs_for_s=10_000), rate=0.5).run(20)
+    for zone in ZONES:
+        storm.restart(zone)
+    storm.run(10)
+    assert storm.rig.request("throttle_tenant", "t1").outcome == "act"
+    storm.run(6)
+    assert len(webhook.ran) == 9
+
+
+def test_5084_an_attempt_under_former_credentials_counts_against_the_present_rate():
+    former, present = (f"{ACTUATOR}#credentials={name}" for name in ("a", "b"))
+    executor, act = (
+        Scene.executor(0),
+        structs.replace(Scene().rig.acts.popitem()[1], state="claimed", started=True, actuator=former),
+    )
+    executor.limits.set_rates({present: 1})
+    for now in 0, 30:
+        executor.see(
+            ExecutorWork(1, 1, False, [structs.replace(act, settling=1)], {"actuator": present}, 0, ZONES, 3),
+            now,
+        )
+        assert executor.step(now, {former, present})[1] == []
+    assert executor.limits.asking == [present]
+
+
+def test_5204_an_abort_that_was_turned_down_is_repeated_only_through_the_queue():
+    class Strict(LimitedWebhook):
+        def answer(self, call, now):
+            reply = super().answer(call, now)
+            return (
+                ActuatorReply(Outcome.LOST, is_throttled=True, refused_abort=True) if call.reason else reply
+            )
+
+    storm = Storm(1, webhook := Strict(5, runs_for_s=1000), rate=0.01).run(5)
+    storm.rig.record(records.Stop(True, author="ada"))
+    storm.run(40)
+    assert len(webhook.calls) <= 1 + len(ZONES)

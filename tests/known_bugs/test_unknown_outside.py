@@ -1,5 +1,8 @@
 """Facts about the world outside that Galewatch does not know, and takes on trust."""
 
+import asyncio
+import time
+
 import yaml
 
 from galewatch.policy.parse import default_policy_text
@@ -11,6 +14,8 @@ from tests.gate.orders.test_orders_set_aside import ORDERS
 from tests.gate.rig import Rig
 from tests.gate.upgrade.test_orders_that_0_8_0_set_aside import set_aside_by_0_8_0, upgrade
 from tests.known_bugs.staging import given, with_control
+from tests.models.provider import running_provider
+from tests.models.scene import machine, outcome_of, question, setting_for
 from tests.runbooks.asking import START, serving
 from tests.runbooks.test_sums_over_pods import Story, play, undone_at
 
@@ -73,3 +78,18 @@ def test_5426_a_fault_that_only_the_other_reading_of_a_label_shows_pages(monkeyp
     rig.vote("drain_host", "spare")
     rig.wait(1)
     assert "in_doubt drain_host" in rig.pages
+
+
+@with_control("name", "other", "small", "5085: a worker cannot tell that an equal setting was made again")
+def test_5085_setting_the_reasoner_again_ends_the_wait_after_a_429(name):
+    async def may_ask_again(provider):
+        provider.answer = lambda _: (429, {}, [("Retry-After", "3600")])
+        reasoners = machine()
+        first = await outcome_of(reasoners.open(setting_for(provider.url, "small")), question())
+        given(first.outcome == "rate_limited")
+        before = reasoners.open(setting_for(provider.url, "small"))._paused_until
+        given(before > time.monotonic() + 3000)
+        return reasoners.open(setting_for(provider.url, name))._paused_until <= time.monotonic()
+
+    with running_provider() as provider:
+        assert asyncio.run(may_ask_again(provider))

@@ -245,6 +245,16 @@ def test_a_provider_that_is_not_there_costs_nothing():
     assert (abstention.outcome, reasoners.meter.spent_in_the_last_hour) == ("failed", 0)
 
 
+def test_5085_a_proxy_that_hangs_up_costs_nothing():
+    async def ask():
+        async with await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0) as proxy:
+            url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}/v1"
+            return await outcome_of(reasoners.open(setting_for(url)), question())
+
+    reasoners = machine()
+    assert (asyncio.run(ask()).outcome, reasoners.meter.spent_in_the_last_hour) == ("failed", 0)
+
+
 def test_each_zone_has_its_own_model_and_key(provider, tmp_path):
     models = [{"url": with_key(provider.url, f"key-{n}"), "name": f"m{n}"} for n in range(2)]
     models.insert(1, {"url": provider.url, "name": "keyless"})

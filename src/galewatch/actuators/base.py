@@ -135,6 +135,8 @@ class ActuatorReply:
     conflict: Conflict = "presumed"
     is_throttled: bool = False
     """The target answered 429, so all calls to it should slow down, and not only this attempt's."""
+    refused_abort: bool = False
+    """The target has turned an abort down, whatever became of the plain question that followed."""
 
 
 class Actuator(Protocol):

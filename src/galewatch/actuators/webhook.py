@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import math
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
 
@@ -27,6 +28,7 @@ EXECUTE_TIMEOUT_S = 300.0
 """From a target that cannot settle, a late answer is the only way to learn the outcome."""
 EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 """Lets a target that keeps no records turn away a call from an executor that was paused."""
+PLAIN_S = 300.0
 
 _FORBIDDEN, _FENCED, _THROTTLED = 403, 409, 429
 _CALLER_REJECTED = 401, 407
@@ -61,6 +63,8 @@ class Webhook:
         self._connects = True
         self._rejected: Attempt | None = None
         """One that this machine was not allowed to settle."""
+        self._plain_until: dict[tuple[str, int], float] = {}
+        """By attempt: its refused abort used up the target's limit, so until then it is only settled."""
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
@@ -94,9 +98,16 @@ class Webhook:
 
     async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
         """It rides on `settle`, so a target that cannot abort needs no new route, and simply answers."""
-        reply = await self._settle(attempt, abort=reason)
+        now, key = time.monotonic(), (attempt.id, attempt.attempt)
+        self._plain_until = {other: until for other, until in self._plain_until.items() if now < until}
+        if key not in self._plain_until:
+            reply = await self._settle(attempt, abort=reason)
+            if reply.outcome is not Outcome.CANNOT_SETTLE:
+                return reply
         # A target that allows no unknown field turns the question down.
-        return await self._settle(attempt) if reply.outcome is Outcome.CANNOT_SETTLE else reply
+        if (reply := await self._settle(attempt)).is_throttled:
+            self._plain_until.setdefault(key, now + PLAIN_S)
+        return dataclasses.replace(reply, refused_abort=True)
 
     async def tend(
         self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]

@@ -10,7 +10,7 @@ give those at any rate, as when one target is busy, and cuts would then go on un
 """
 
 import math
-from itertools import islice
+from itertools import chain, islice, zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -29,11 +29,11 @@ LISTED_S = 0.5
 CLAIM_S = 2.0
 """Each zone lists a pending action. For this long after one has got its grant, the others get none."""
 CALM_S = 60.0
-"""A queue ends once it has had no 429 for this long, and no backlog."""
+"""A queue ends once it has had no 429 for this long, and no backlog. A backlog then grows its rate fast."""
 
 
 class QueuedCall(NamedTuple):
-    """Calls are served in this tuple's order."""
+    """Calls are served in this tuple's order, except that overdue polls take turns with the others."""
 
     is_poll: bool
     """It only asks how a running attempt is getting on, and so goes after every call that starts one."""
@@ -42,6 +42,7 @@ class QueuedCall(NamedTuple):
     action: str
     claim: str
     """This names the claim that the call needs, or the machine if it needs none."""
+    is_overdue: bool = False
 
 
 class QueueRequest(msgspec.Struct, frozen=True):
@@ -75,6 +76,7 @@ class ActuatorQueue:
         self._paused_until = self._throttled_at = self._backlog_at = -math.inf
         self._listed: dict[str, tuple[float, list[QueuedCall]]] = {}
         self._claiming_until: dict[QueuedCall, float] = {}
+        self._is_turn_of_overdue = False
 
     def is_needed(self, now: float) -> bool:
         return now < max(self._throttled_at + CALM_S, self._backlog_at + CLAIM_S)
@@ -88,7 +90,9 @@ class ActuatorQueue:
 
     def ask(self, request: QueueRequest, now: float) -> QueueGrants:
         if request.rate_max != self._rate_max:
-            self._rate_max, self._rate = request.rate_max, request.rate_max or self._rate
+            self._rate_max, self._rate = request.rate_max, request.rate_max or max(self._rate, FIRST_RATE)
+        if not self._rate_max and now >= self._throttled_at + CALM_S:
+            self._growth, self._round_s = GROWTH_MAX, 1.0
         if request.throttled_in is not None:
             self._slow_down(request.throttled_in, request.throttled, request.pause_s, now)
         if (open_s := now - max(self._filled_at, self._paused_until)) > 0:
@@ -97,7 +101,10 @@ class ActuatorQueue:
         self._listed[request.machine] = now + LISTED_S, request.calls
         waiting = self._waiting(now)
         served = 0 if self.pause_s(now) else int(self._tokens)
-        granted = sorted(set(islice(waiting, served)).intersection(request.calls))
+        own = set(request.calls)
+        granted = [call for call in islice(waiting, served) if call in own]
+        if granted:
+            self._is_turn_of_overdue = not granted[-1].is_overdue
         self._tokens -= len(granted)
         self._tolerated = min(self._tolerated + TOLERATED_SHARE * len(granted), TOLERATED_AT_ONCE)
         self._listed[request.machine] = now + LISTED_S, sorted(set(request.calls).difference(granted))
@@ -111,7 +118,10 @@ class ActuatorQueue:
         self._listed = {machine: listed for machine, listed in self._listed.items() if now < listed[0]}
         self._claiming_until = {call: until for call, until in self._claiming_until.items() if now < until}
         listed = {call for _, calls in self._listed.values() for call in calls}
-        return sorted(listed - self._claiming_until.keys())
+        calls = sorted(listed - self._claiming_until.keys())
+        first = [call for call in calls if call.is_overdue == self._is_turn_of_overdue]
+        second = [call for call in calls if call.is_overdue != self._is_turn_of_overdue]
+        return list(filter(None, chain.from_iterable(zip_longest(first, second))))
 
     def _slow_down(self, epoch: int, calls: int, pause_s: float, now: float) -> None:
         self._paused_until = max(self._paused_until, now + pause_s)

@@ -119,7 +119,8 @@ class CallLimits:
         """While claims do not commit, it asks for no more grants, which would all be used at once."""
         limit = self._limits.get(actuator) or _Limit()
         room = max(LISTED_CALLS_MIN, int(limit.rate)) if actuator in usable else 0
-        calls = heapq.nsmallest(room, limit.waiting.values())
+        calls = heapq.nsmallest(room, (call for call in limit.waiting.values() if not call.is_overdue))
+        calls += heapq.nsmallest(room, (call for call in limit.waiting.values() if call.is_overdue))
         if len(limit.granted) >= max(2.0, limit.rate):
             calls = [call for call in calls if call.claim == self._machine]
         throttled_in, limit.throttled_in = limit.throttled_in, None

@@ -26,6 +26,7 @@ import msgspec
 import xxhash
 
 from galewatch.actuators.base import BLOCKED, ActuatorReply, Attempt, Outcome
+from galewatch.actuators.credentials import place_of
 from galewatch.actuators.fence import given_at
 from galewatch.actuators.receivers.messages import shorten
 from galewatch.cluster.config import ZONES, Machine
@@ -50,7 +51,7 @@ ABORT_PATIENCE_S = 3.0
 SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
 POLL_YIELDS_S = 60.0
-"""In a queue, a question about a running attempt gives way to other calls for no longer than this."""
+"""A queued question about a running attempt gives way to other calls for this long, and then takes turns."""
 RETRY_BACKOFF_MAX_S = 8.0
 TARGET_WAIT_MAX_S = 60.0
 CALLS_IN_FLIGHT_MAX = 2048
@@ -76,6 +77,8 @@ class ActuatorCall:
     """An unlogged abort that only voids another executor's late call. The usual abort still follows."""
     epoch: int = 0
     """This is the queue's epoch in which the call was granted, or 0 if it waited in no queue."""
+    queue: str = ""
+    """This is the setting whose rate it counts against."""
 
 
 @dataclass
@@ -255,14 +258,14 @@ class Executor:
         # Whoever is settling it has been told that it may void this attempt, or give it up as unknown.
         if call.verb == "execute" and job.act.settling:
             return False
-        if call.verb == "execute" and not self.limits.may_send(call.actuator, call.epoch):
+        if call.verb == "execute" and not self.limits.may_send(call.queue, call.epoch):
             return False
         return call.verb == "abort" or not job.act.abort
 
     def learn(self, call: ActuatorCall, reply: ActuatorReply, now: float) -> None:
         self._calling[call.actuator] -= 1
         if reply.is_throttled:
-            self.limits.note_throttled(call.actuator, call.epoch, min(reply.wait_s, TARGET_WAIT_MAX_S), now)
+            self.limits.note_throttled(call.queue, call.epoch, min(reply.wait_s, TARGET_WAIT_MAX_S), now)
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
@@ -278,6 +281,7 @@ class Executor:
         outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
         if call.verb == "abort":
             job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
+        job.abort_answered |= reply.refused_abort and not call.forestalls
         if call.is_unlogged:
             job.asking = None if job.asking == call.verb else job.asking
             job.abort_answered |= not call.forestalls and outcome not in (Outcome.LOST, Outcome.UNSENT)
@@ -368,12 +372,13 @@ class Executor:
     def _has_grant(self, job: ExecutorJob, now: float) -> bool:
         """Says whether the job's next call may go. If not, the job now waits in its actuator's queue."""
         act = job.act
-        if not self.limits.is_queued(actuator := self._actuator_of(act)):
+        if not self.limits.is_queued(queue := self._queue_of(act)):
             return True
-        is_poll = (job.started or act.started or act.state == "unknown") and now - job.called < POLL_YIELDS_S
+        is_poll = job.started or act.started or act.state == "unknown"
+        is_overdue = is_poll and now - job.called >= POLL_YIELDS_S
         age = job.called + self._log_offset_s if is_poll else act.number
         claim = f"{act.attempt}/{act.releases}" if act.state == "pending" else self._machine.name
-        job.is_queued = not self.limits.has_grant(actuator, QueuedCall(is_poll, age, act.id, claim))
+        job.is_queued = not self.limits.has_grant(queue, QueuedCall(is_poll, age, act.id, claim, is_overdue))
         return not job.is_queued
 
     def _leave_queue(self, job: ExecutorJob) -> None:
@@ -454,9 +459,14 @@ class Executor:
             act.cluster,
             site_of(act.target, self._sites),
         )
-        actuator = self._actuator_of(act)
-        epoch = self.limits.use_grant(actuator, act.id)
-        return ActuatorCall(verb, attempt, actuator, job.ticket, act.abort, epoch=epoch)
+        actuator, queue = self._actuator_of(act), self._queue_of(act)
+        epoch = self.limits.use_grant(queue, act.id)
+        return ActuatorCall(verb, attempt, actuator, job.ticket, act.abort, epoch=epoch, queue=queue)
+
+    def _queue_of(self, act: ActionRecord) -> str:
+        """An attempt that began under earlier credentials counts against its actuator's present rate."""
+        own, present = self._actuator_of(act), self._setting_for(*act.need)
+        return present if own == present or place_of(own) == place_of(present) else own
 
     def _actuator_of(self, act: ActionRecord) -> str:
         return act.actuator if act.actuator and act.state != "pending" else self._setting_for(*act.need)

@@ -15,21 +15,24 @@ import xxhash
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine, Port
-from galewatch.errors import Unavailable
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.executor.actuator_queue import ActuatorQueue, QueueGrants, QueueRequest
 from galewatch.executor.core import Executor
 from galewatch.gate.client import GateClient
 from galewatch.wire.fanout import Fanout
+from galewatch.wire.link import Link
 from galewatch.wire.rpc import Method, Server
 
 ASK: Method[QueueRequest, QueueGrants] = Method("actuator_queue.ask", QueueRequest, QueueGrants)
 ANNOUNCE: Method[dict[str, float], None] = Method("actuator_queue.announce", dict[str, float], None)
 """It names actuators that have a queue, each with what is left of its `Retry-After`."""
+LIST: Method[None, dict[str, float]] = Method("actuator_queue.list", None, dict[str, float])
+"""It asks for what the machine would announce."""
 
 ASK_EVERY_S = 0.1
 ANSWER_S = 1.0
 SHUNNED_S = 10.0
-"""A member that gave no answer is passed over for this long."""
+"""A member that gave no answer is passed over for this long, or until it answers `LIST`."""
 ANNOUNCE_EVERY_S = 2.0
 
 
@@ -52,10 +55,39 @@ class QueueService:
         self._has_news = asyncio.Event()
         self._asking: set[str] = set()
         self._shunned_until: dict[str, float] = {}
+        self._has_shunned = asyncio.Event()
 
     def serve_on(self, server: Server) -> None:
         server.on(ASK, self._on_ask)
         server.on(ANNOUNCE, self._on_announce)
+        server.on(LIST, self._on_list)
+
+    async def learn_of_queues(self) -> None:
+        """For an executor that has just started, and must not call before the next announcement comes."""
+
+        async def hear_from(keeper: Link) -> None:
+            with contextlib.suppress(Unavailable, InvalidInput):
+                await self._on_announce(await keeper.call(LIST, None, ANSWER_S))
+
+        await asyncio.gather(*map(hear_from, self._gates.beside_gates(Port.EXECUTOR)))
+
+    async def keep_seeking_keepers(self) -> NoReturn:
+        """A keeper that is back serves its own executor, so there are two queues until the others return."""
+
+        async def seek(keeper: Link) -> None:
+            with contextlib.suppress(Unavailable, InvalidInput):
+                await keeper.call(LIST, None, ANSWER_S)
+                self._shunned_until.pop(keeper.machine.name, None)
+
+        while True:
+            await self._has_shunned.wait()
+            now = time.monotonic()
+            self._shunned_until = {name: until for name, until in self._shunned_until.items() if now < until}
+            if not self._shunned_until:
+                self._has_shunned.clear()
+            keepers = self._gates.beside_gates(Port.EXECUTOR)
+            await asyncio.gather(*(seek(one) for one in keepers if one.machine.name in self._shunned_until))
+            await asyncio.sleep(ASK_EVERY_S)
 
     def start_asking(self, tasks: asyncio.TaskGroup) -> None:
         """Each actuator has its own task, so that one queue's slow keeper holds up no other."""
@@ -73,7 +105,7 @@ class QueueService:
             self._has_news.clear()
             now = time.monotonic()
             self._queues = {name: queue for name, queue in self._queues.items() if queue.is_kept(now)}
-            if pauses := {name: q.pause_s(now) for name, q in self._queues.items() if q.is_needed(now)}:
+            if pauses := await self._on_list(None):
                 await executors.ask(roster.read(self._local_machine).machines, ANNOUNCE, pauses)
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -94,6 +126,7 @@ class QueueService:
                     return await keepers[name].call(ASK, request, ANSWER_S)
                 except Unavailable:
                     self._shunned_until[name] = time.monotonic() + SHUNNED_S
+                    self._has_shunned.set()
         return await self._on_ask(request)
 
     async def _on_ask(self, request: QueueRequest) -> QueueGrants:
@@ -103,6 +136,10 @@ class QueueService:
         if is_new or request.throttled_in is not None:
             self._has_news.set()
         return self._queues[request.actuator].ask(request, now)
+
+    async def _on_list(self, _: None) -> dict[str, float]:
+        now = time.monotonic()
+        return {name: queue.pause_s(now) for name, queue in self._queues.items() if queue.is_needed(now)}
 
     async def _on_announce(self, pauses: dict[str, float]) -> None:
         for actuator, pause_s in pauses.items():

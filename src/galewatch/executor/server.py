@@ -103,6 +103,7 @@ class ExecutorServer:
                 self._settings.keep_applied(),
                 self._keep_time(),
                 self._queues.keep_announcing(),
+                self._queues.keep_seeking_keepers(),
                 self._paging.watch_peers(),
                 self._paging.keep_saving(),
                 self._paging.keep_resolving(),
@@ -145,6 +146,7 @@ class ExecutorServer:
         self._notifier.notify()
 
     async def _keep_stepping(self) -> NoReturn:
+        await self._queues.learn_of_queues()
         while True:
             rest_s = min(max(self._core.rest_s(time.monotonic()), STEP_EVERY_S), api.WAIT_S)
             await self._notifier.wait(lambda: self._news, rest_s)

@@ -16,7 +16,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -33,7 +33,7 @@ from galewatch.actuators.base import (
     unconditionally,
 )
 from galewatch.actuators.fence import given_at
-from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
+from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Pause, Unreachable
 from galewatch.actuators.kubernetes.change import ChangeDeclined, Deleted, ObjectChange, annotations, labels
 from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
@@ -78,6 +78,13 @@ class Kubernetes:
     def __init__(self, kubeconfig_path: Path, recognise: Recognise = any_action) -> None:
         self._recognise = recognise
         self._connector = Connector(kubeconfig_path)
+        self._pause = Pause()
+
+    @contextlib.asynccontextmanager
+    async def _session(self, is_urgent: bool = False) -> AsyncIterator[Api]:
+        async with self._connector.session() as api:
+            api.pause = None if is_urgent else self._pause
+            yield api
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         return await self._call(partial(_execute, in_own_names(attempt), self._recognise), permit)
@@ -86,14 +93,16 @@ class Kubernetes:
         return await self._call(partial(_settle, in_own_names(attempt), None), permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
-        return await self._call(partial(_settle, in_own_names(attempt), reason), unconditionally)
+        return await self._call(
+            partial(_settle, in_own_names(attempt), reason), unconditionally, is_urgent=True
+        )
 
     async def tend(
         self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
         undone = {}
         with contextlib.suppress(Unreachable, ApiError):
-            async with self._connector.session() as api:
+            async with self._session() as api:
                 served = await cluster_uid(api) if any(standing.cluster for standing in in_force) else ""
                 for standing in (standing for standing in in_force if standing.cluster in ("", served)):
                     api.permit = partial(permit, standing)
@@ -106,10 +115,10 @@ class Kubernetes:
 
     async def probe(self) -> str | None:
         try:
-            async with self._connector.session() as api:
+            async with self._session() as api:
                 await api.get("api")  # Open to any user who has logged in, and to nobody else.
         except (Unreachable, ApiError) as error:
-            return str(error)
+            return None if isinstance(error, ApiError) and error.is_throttled else str(error)
         return None
 
     async def compare_with(self, source: "Kubernetes") -> str | None:
@@ -125,17 +134,19 @@ class Kubernetes:
 
     async def _read(self, question: Callable[[Api], Awaitable[T]]) -> T | None:
         with contextlib.suppress(Unreachable, ApiError):
-            async with self._connector.session() as api:
+            async with self._session() as api:
                 return await question(api)
         return None
 
     async def close(self) -> None:
         self._connector.log_out()
 
-    async def _call(self, work: Callable[[Api], Awaitable[ActuatorReply]], permit: Permit) -> ActuatorReply:
+    async def _call(
+        self, work: Callable[[Api], Awaitable[ActuatorReply]], permit: Permit, is_urgent: bool = False
+    ) -> ActuatorReply:
         api = None
         try:
-            async with self._connector.session() as api:
+            async with self._session(is_urgent) as api:
                 api.permit = permit
                 reply = await work(api)
         except Withheld:
@@ -149,22 +160,25 @@ class Kubernetes:
         return dataclasses.replace(reply, note=reply.note[:NOTE_CHARS_MAX])
 
 
-async def _why_elsewhere(attempt: Attempt, api: Api) -> str | None:
-    """Says so if the attempt's target was discovered in another cluster than this one."""
+async def _check_cluster(
+    attempt: Attempt, api: Api, elsewhere: Outcome, busy: Outcome
+) -> ActuatorReply | None:
+    """Replies if the attempt's target was discovered in another cluster, or the server is too busy to say."""
     if not attempt.cluster:
         return None
     try:
         served = await cluster_uid(api)
     except ApiError as error:
+        if error.is_throttled:
+            return _reply_to(error, busy)
         raise Unreachable(f"the actuator cannot tell which cluster it serves: {error}") from error
-    return None if served == attempt.cluster else mismatch(attempt.cluster, served)
+    return None if served == attempt.cluster else ActuatorReply(elsewhere, mismatch(attempt.cluster, served))
 
 
 async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> ActuatorReply:
-    if why := await _why_elsewhere(attempt, api):
-        return ActuatorReply(
-            Outcome.UNSENT, why
-        )  # So it waits and pages. A failure would let a ladder climb.
+    # Another cluster's action waits and pages. A failure would let a ladder climb.
+    if reply := await _check_cluster(attempt, api, Outcome.UNSENT, Outcome.DEFERRED):
+        return reply
     try:
         change = _change_for(attempt, api)
         return await _despite_conflicts(partial(_make_edit, change, recognise))
@@ -182,8 +196,7 @@ async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Actuator
 
 
 def _reply_to(error: ApiError, outcome: Outcome) -> ActuatorReply:
-    is_throttled = error.status == 429 and not error.by_budget
-    return ActuatorReply(outcome, str(error), error.wait_s, is_throttled=is_throttled)
+    return ActuatorReply(outcome, str(error), error.wait_s, is_throttled=error.is_throttled)
 
 
 async def _may_have_run(change: ObjectChange) -> bool:
@@ -199,8 +212,8 @@ def _without(what: Deleted, attempt: Attempt) -> ActuatorReply:
 
 
 async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> ActuatorReply:
-    if why := await _why_elsewhere(attempt, api):
-        return ActuatorReply(Outcome.CANNOT_SETTLE, why)
+    if reply := await _check_cluster(attempt, api, Outcome.CANNOT_SETTLE, Outcome.LOST):
+        return reply
     try:
         change = _change_for(attempt, api)
     except ChangeDeclined:

@@ -30,6 +30,7 @@ PAGE_SIZE = 200
 ANSWER_BYTES_MAX = 64 << 20  # A page of pods is a few MiB.
 MESSAGE_CHARS_MAX = 400
 SESSIONS_MAX = 64
+PAUSE_MAX_S = 60.0
 LOGIN_LIFETIME_S = 60.0  # As often as client-go reads a token file again.
 CONNECTING = aiohttp.ClientTimeout(connect=3)
 TIMEOUT_S = 10.0
@@ -75,6 +76,11 @@ class ApiError(Exception):
         return self.status == 429 or (self.status >= 500 and self.wait_s > 0)
 
     @property
+    def is_throttled(self) -> bool:
+        """It is about the caller's rate, and not about the pod that an eviction names."""
+        return self.status == 429 and not (self.by_budget or self.by_webhook)
+
+    @property
     def permanent(self) -> bool:
         """The request had no effect, and would have none if it were sent again."""
         return 400 <= self.status < 500 and self.status not in (408, 409, 429)
@@ -115,6 +121,22 @@ class ListPage(msgspec.Struct, Generic[T]):
     items: list[T]
 
 
+class Pause:
+    """The time before which the server has asked for no request. Sessions that share it all obey it."""
+
+    def __init__(self) -> None:
+        self._until = -math.inf
+
+    def note(self, error: ApiError) -> None:
+        if error.is_throttled:
+            self._until = max(self._until, time.monotonic() + min(error.wait_s, PAUSE_MAX_S))
+
+    def check(self) -> None:
+        """Raises what the server would answer."""
+        if (left_s := self._until - time.monotonic()) > 0:
+            raise ApiError(429, b"it has asked to be left alone", left_s)
+
+
 class Api:
     """One session with the API server, which lasts for one call to the actuator, one list or one watch."""
 
@@ -125,6 +147,7 @@ class Api:
         self.may_have_written = False
         self.permit: Permit = unconditionally
         """Asked just before each request that changes anything."""
+        self.pause: Pause | None = None
         self.wait_out: Callable[[ApiError], Awaitable[None]] | None = None
         """If set, a page that a busy server turns away is asked for again once this returns."""
         self._deadline = math.inf
@@ -254,6 +277,8 @@ class Api:
         timeout_s: float = TIMEOUT_S,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A successful one. Failing to read or decode it within the block raises `Unreachable`."""
+        if self.pause:
+            self.pause.check()
         if method != "GET":
             await self.permit()
             if time.monotonic() > self._deadline:
@@ -290,7 +315,10 @@ class Api:
             raise Unreachable(
                 f"no answer from the API server to a write, and {response.status} to its repeat"
             )
-        raise ApiError(response.status, answer, retry_after_s(response.headers))
+        failure = ApiError(response.status, answer, retry_after_s(response.headers))
+        if self.pause:
+            self.pause.note(failure)
+        raise failure
 
 
 def _eviction(pod: Object, conditions: tuple[str, ...]) -> tuple[str, Object]:

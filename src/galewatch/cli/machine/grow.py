@@ -15,6 +15,7 @@ from rich.console import Console
 from rich.table import Table
 from typer import Argument, Option
 
+from galewatch.actuators import credentials
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect, folder_of
 from galewatch.cli.machine.bundle import bundle, renew, secrets
 from galewatch.cli.machine.rotate import rotate
@@ -188,10 +189,14 @@ def _check_name_is_new(folder: Path, new: Machine) -> None:
 
 
 def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
-    """The founding settings go: the log has them, and a new machine should not be handed old ones."""
-    cluster = msgspec.structs.replace(
-        load_cluster(folder), actuator=None, pager=None, archive=None, reasoner=ReasonerSettings()
-    )
+    """The founding settings go: the log has them, and a new machine should not be handed old ones.
+
+    The reasoner stays if it names servers to which `OPENAI_API_KEY` may go.
+    """
+    cluster = load_cluster(folder)
+    names_servers = any(credentials.name_in(model.url) is None for model in cluster.reasoner.models)
+    reasoner = cluster.reasoner if names_servers else ReasonerSettings()
+    cluster = msgspec.structs.replace(cluster, actuator=None, pager=None, archive=None, reasoner=reasoner)
     machines = {name: one for name, one in machines.items() if not cluster.is_chart_worker(name)}
     if gone := [known for known in cluster.machines if known.name not in machines]:
         write_file(folder / FORMER, msgspec.json.encode(list(dict.fromkeys(_former(folder) + gone))))

@@ -97,7 +97,7 @@ class ChatModel:
                 "failed", f"it answers {error.status_code}{hint}", retry_after_s(error.response.headers)
             ) from None
         except openai.APIError as error:
-            if type(error.__cause__).__name__ == "ConnectError":
+            if not isinstance(error, openai.APITimeoutError):  # A proxy hangs up while its server is down.
                 charge.settle(0, 0)
             raise Abstention("failed", f"it cannot be reached: {type(error.__cause__).__name__}") from None
         if (usage := completion.usage) and usage.prompt_tokens > 0:
