@@ -12,4 +12,5 @@
 
 **Cost.** A new executor starts up to a second later if a member hangs.
 
-**What is left.** A queue lives in its keeper's memory. If the keeper itself restarts, it hears of the pause only when another executor that has a call waiting asks it, which takes about a tenth of a second. That race was not staged.
+**A first fix was not enough.** It asked only for the queues that members keep, and the tester's script still saw two calls after one restart of three. A queue lives in its keeper's memory, and a new one took a pause only with a fresh 429.
+So members also tell of the pauses that they have heard of, and a queue takes a longer pause from any executor that asks it.

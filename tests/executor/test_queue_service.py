@@ -1,6 +1,7 @@
 """Executors that share a queue whose keeper, or one of whom, restarts."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 from galewatch.actuators.base import Outcome
@@ -18,6 +19,7 @@ class Members:
         self.handlers, self.asked = {}, []
 
     def start(self, name, core=None):
+        core = core or Scene.executor(0)
         service, self.handlers[name] = QueueService(None, self, core, lambda: {OLD}, lambda: None), {}
         service.serve_on(
             SimpleNamespace(on=lambda method, its: self.handlers[name].update({method.name: its}))
@@ -64,3 +66,14 @@ def test_5205_an_executor_that_has_restarted_makes_no_call_within_a_retry_after(
     scene = Scene()
     run_in_virtual_time(scenario())
     assert not scene.run(lambda *_: Outcome.DONE, seconds=1.9).calls("execute")
+
+
+def test_5205_a_pause_outlasts_the_restart_of_its_keeper():
+    async def scenario():
+        members, other, restarted = Members(), Scene.executor(1), Scene.executor(0)
+        other.limits.hear_of_queue(OLD, 45, time.monotonic())
+        members.start(OTHER, other)
+        await (keeper := members.start(KEEPER, restarted)).learn_of_queues()
+        return await keeper._ask(restarted.limits.request(OLD, time.monotonic(), {OLD}))
+
+    assert run_in_virtual_time(scenario()).pause_s > 30

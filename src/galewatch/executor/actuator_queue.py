@@ -28,6 +28,8 @@ LISTED_S = 0.5
 """An executor that has not asked for this long loses its places."""
 CLAIM_S = 2.0
 """Each zone lists a pending action. For this long after one has got its grant, the others get none."""
+PAUSE_SLACK_S = 1.0
+"""An executor's idea of a pause may outlast the queue's by this much, merely for the messages' delays."""
 CALM_S = 60.0
 """A queue ends once it has had no 429 for this long, and no backlog. A backlog then grows its rate fast."""
 
@@ -95,6 +97,8 @@ class ActuatorQueue:
             self._growth, self._round_s = GROWTH_MAX, 1.0
         if request.throttled_in is not None:
             self._slow_down(request.throttled_in, request.throttled, request.pause_s, now)
+        elif request.pause_s > self.pause_s(now) + PAUSE_SLACK_S:  # It was asked of a queue that is lost.
+            self._paused_until = self._throttled_at = now + request.pause_s
         if (open_s := now - max(self._filled_at, self._paused_until)) > 0:
             self._tokens = min(self._tokens + open_s * self._rate, 1 + BURST_S * self._rate)
         self._filled_at = now

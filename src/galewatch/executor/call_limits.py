@@ -68,6 +68,10 @@ class CallLimits:
             if actuator not in self._rates and now >= max(limit.queued_until, limit.paused_until):
                 del self._limits[actuator]
 
+    def pauses(self, now: float) -> dict[str, float]:
+        """Returns what is left of each `Retry-After` that this executor knows of."""
+        return {name: one.paused_until - now for name, one in self._limits.items() if one.paused_until > now}
+
     def is_queued(self, actuator: str) -> bool:
         return actuator in self._limits
 

@@ -27,7 +27,7 @@ ASK: Method[QueueRequest, QueueGrants] = Method("actuator_queue.ask", QueueReque
 ANNOUNCE: Method[dict[str, float], None] = Method("actuator_queue.announce", dict[str, float], None)
 """It names actuators that have a queue, each with what is left of its `Retry-After`."""
 LIST: Method[None, dict[str, float]] = Method("actuator_queue.list", None, dict[str, float])
-"""It asks for what the machine would announce."""
+"""It asks for what the machine would announce, and for the pauses that it has heard of."""
 
 ASK_EVERY_S = 0.1
 ANSWER_S = 1.0
@@ -105,7 +105,7 @@ class QueueService:
             self._has_news.clear()
             now = time.monotonic()
             self._queues = {name: queue for name, queue in self._queues.items() if queue.is_kept(now)}
-            if pauses := await self._on_list(None):
+            if pauses := self._needed(now):
                 await executors.ask(roster.read(self._local_machine).machines, ANNOUNCE, pauses)
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -139,6 +139,9 @@ class QueueService:
 
     async def _on_list(self, _: None) -> dict[str, float]:
         now = time.monotonic()
+        return self._needed(now) | self._core.limits.pauses(now)
+
+    def _needed(self, now: float) -> dict[str, float]:
         return {name: queue.pause_s(now) for name, queue in self._queues.items() if queue.is_needed(now)}
 
     async def _on_announce(self, pauses: dict[str, float]) -> None:
