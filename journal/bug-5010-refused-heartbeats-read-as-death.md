@@ -44,6 +44,6 @@ In another run one sender's gateway was frozen, a second sender's logs were refu
 - Text that is past its share in `/v1/events` is now parsed before it is refused.
 - A worker that holds the whole fleet takes its own surveys, so it may reason about a silence that the gate does not count.
 
-**What remains** is bug 5381. A sender that changes its token while it is being refused is on a channel by which no heartbeat has come. A gateway knows a revoked token's name only if it was running while that token was good. A connection that is turned away before its request is read names no token at all.
+**What this left** were bugs [5244](bug-5244-an-upgrade-knows-no-heartbeats-way.md), [5381](bug-5381-a-sender-under-another-token.md), [5460](bug-5460-other-heartbeats-ended-a-holdup.md) and [5461](bug-5461-a-sender-was-still-backing-off.md).
 
 A later release that rebuilds the state from marks must give `heartbeats` records to `Holdups.hear`, as the dealer does.

@@ -271,3 +271,15 @@ def test_handshakes_begin_one_in_a_turn_and_never_for_a_client_that_has_gone(tls
     monkeypatch.setattr(connections.HttpConnection, "shake_hands", lambda _, one, __: begun.append(one))
     monkeypatch.setattr(connections, "_CPU_S_PER_ACCEPT", 1e6)
     uvloop.run(scenario())
+
+
+def test_the_address_of_a_connection_that_is_displaced_unread_is_told(tls):
+    async def scenario():
+        async with serving(tls, most=1) as (held, send):
+            held.on_cut = (told := []).append
+            reader, _ = await send(b"", secure=False)
+            await send(b"", secure=False)
+            await closing(reader)
+            assert told == ["127.0.0.1"]
+
+    uvloop.run(scenario())

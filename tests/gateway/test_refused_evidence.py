@@ -13,23 +13,27 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.gateway.http.http import BACKEND, INTAKE, IS_STORED, as_json_errors
 from galewatch.gateway.intake.holdups import channel_of
+from galewatch.log.ledger.tokens import Grant, Revoke, Right, Tokens
 
 
 def answer(error, path="/v1/metrics", token="secret", is_stored=False, has_read_tokens=True):
-    """Returns the status, and the channels that were noted. The token `secret` has just been revoked."""
+    """Returns the status, and the channels that were noted. The token `secret` was revoked before
+    the gateway started."""
 
     async def handler(request):
         request[IS_STORED] = is_stored
         raise error
 
     tokens = TokenCopy(SimpleNamespace(cluster=SimpleNamespace(first_token_digest="first")), None)
-    grant = SimpleNamespace(digest=token_digest("secret"), name="collector")
-    for granted in [{"collector": grant}, {}] * has_read_tokens:
-        tokens._take(SimpleNamespace(granted=granted, logins={}))
+    (table := Tokens()).obey(Grant.of("collector", token_digest("secret"), [Right("send")]), 0)
+    table.obey(Revoke("collector"), 0)
+    if has_read_tokens:
+        tokens._take(table)
     app = web.Application()
     app[BACKEND], app[INTAKE] = SimpleNamespace(tokens=tokens), mock.Mock()
     request = make_mocked_request("POST", path, {"Authorization": f"Bearer {token}"}, app=app)
     status = asyncio.run(as_json_errors(request, handler)).status
+    assert app[INTAKE].holdups.note_turned_away.called == (path != "/v1/stop" and not is_stored)
     return status, [call.args[0] for call in app[INTAKE].holdups.note_refusal.call_args_list]
 
 

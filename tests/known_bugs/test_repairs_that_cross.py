@@ -1,12 +1,9 @@
 """Bugs that show when one of the operator's repairs follows or crosses another."""
 
-import msgspec
-
 from galewatch.log.segment import Span
 from tests.known_bugs.staging import with_control
 from tests.log.stage import MemoryDisk, Stage
 from tests.recovery.test_repairs_that_cross import replace, restored_from_before_a_replacement
-from tests.runbooks.test_held_up_heartbeats import Fleet
 
 
 @with_control(
@@ -29,15 +26,3 @@ def test_5241_a_member_that_joins_a_restored_cluster_serves_only_its_history(is_
     stage.run(5)
     span = Span(40, None, 1)
     assert stage.read("f", span)[:1] == stage.read("b", span)[:1]
-
-
-@with_control("is_upgraded", False, True, "5244: the state of 0.10.0 does not say where heartbeats came")
-def test_5244_hosts_whose_gateway_is_down_since_the_upgrade_are_spared(monkeypatch, is_upgraded):
-    fleet = Fleet(monkeypatch)
-    fleet.run(20)
-    if is_upgraded:
-        for table in msgspec.structs.astuple(fleet._gate.dealer.state.holdups):
-            table.clear()
-    fleet.cut_off = {"n1"}
-    fleet.run(100, quiet="a")
-    assert not fleet.acted()

@@ -22,7 +22,8 @@ SURVEY_EVERY_S_MAX, SURVEY_EVERY_S_MIN = 5.0, 0.25
 SURVEYS_PER_WAIT = 20
 """In the shortest wait of a policy that rests on them."""
 SLOT, SIGN = np.dtype("<i4"), np.dtype("<f8")
-HeldUp = dict[Target, dict[str, float]]
+HeldUp = dict[str, dict[Target, dict[str, float]]]
+"""By signal and target."""
 
 
 class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -17,7 +17,7 @@ from galewatch.evidence.stored.observed import COMMON
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.partitions import partitions_of
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.schema import Policy
 from galewatch.policy.sites.names import UNNAMED, entry_at, split_entry
 from galewatch.policy.topology import Touched
 
@@ -87,15 +87,16 @@ class FleetSurveyor:
     def _is_held_up(self, condition: str, tables: Tables, time: float) -> NDArray[np.bool_]:
         """By slot. It stays so for a whole `silent_for_s`, in which a sender that is let in can catch up."""
         world, table = tables.world, tables.of_silence[condition]
-        subject = world.policy.signals[world.policy.conditions[condition].signal].of
-        of: Target = "service" if subject == "instance" else subject
-        since, targets = time - table.rule.silent_for_s, world.targets[of]
-        is_held_up = np.zeros(world.catalog.subjects(of), np.bool_)
-        slots = (targets.get(name) for name, at in self._view.held_up.get(of, {}).items() if at > since)
-        is_held_up[[slot for slot in slots if slot is not None]] = True
-        if subject == "instance" and is_held_up.any():
-            is_held_up = is_held_up.take(world.catalog.instances["service"], mode="clip")
-        return lengthened(is_held_up, len(table.first), False)[: len(table.first)]
+        signal, since = world.policy.conditions[condition].signal, time - table.rule.silent_for_s
+        by_slot = np.zeros(len(table.first), np.bool_)
+        for of, held_up in self._view.held_up.get(signal, {}).items():
+            is_held_up, targets = np.zeros(world.catalog.subjects(of), np.bool_), world.targets[of]
+            slots = (targets.get(name) for name, at in held_up.items() if at > since)
+            is_held_up[[slot for slot in slots if slot is not None]] = True
+            if world.policy.signals[signal].of == "instance" and is_held_up.any():
+                is_held_up = is_held_up.take(world.catalog.instances[of], mode="clip")
+            by_slot |= lengthened(is_held_up, len(by_slot), False)[: len(by_slot)]
+        return by_slot
 
     def _due(self, condition: str, tables: Tables, time: float) -> Floats:
         """By slot: since when a subject must have been silent. Each goes by its site's clock."""

@@ -260,8 +260,8 @@ class Heartbeats(Tagged, frozen=True):
     """From a gateway, under a policy with a `silent_for_s`. See `gateway/intake/holdups.py`."""
 
     gateway: str
-    came: dict[str, dict[Target, list[str]]]
-    """By channel: targets whose heartbeats have come by it."""
+    came: dict[str, dict[str, dict[Target, list[str]]]]
+    """By channel and signal: targets whose heartbeats have come by it."""
     held_back: list[str]
     """The channels whose requests it has just refused or delayed."""
     next_within_s: float | None = None

@@ -129,7 +129,9 @@ async def serve(local_machine: LocalMachine) -> None:
         auto_decompress=False,  # It takes a body that was cut short for a whole one.
     )
     express = functools.partial(ExpressConnection, app, _express_routes(app))
-    bounded = connections.Connections(connections.connections_allowed(), garbage.note, kind=express)
+    bounded = connections.Connections(
+        connections.connections_allowed(), garbage.note, kind=express, on_cut=intake.holdups.note_turned_away
+    )
     meters, siblings = app[metrics.METERS], backend.siblings
     async with app[neighbours.SESSION], asyncio.TaskGroup() as tasks:
         for job in garbage.keep_collecting(), backend.watch_unmatched(), backend.keep_current(), intake.run():

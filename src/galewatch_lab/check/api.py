@@ -405,8 +405,8 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 class Heartbeats(msgspec.Struct, frozen=True, tag="heartbeats"):
     gateway: str
-    came: dict[str, dict[Literal["host", "service", "tenant"], list[str]]]
-    """By channel: targets whose heartbeats have come by it."""
+    came: dict[str, dict[str, dict[Literal["host", "service", "tenant"], list[str]]]]
+    """By channel and signal: targets whose heartbeats have come by it."""
     held_back: list[str]
     next_within_s: float | None = None
 

@@ -153,6 +153,7 @@ class Dealer:
 
     def take_over(self) -> Dealt:
         """For a gate that was rebuilt with no statuses, at a change of rules. It decides nothing."""
+        self.state.holdups.await_gateways((one.name for one in self.roster.machines), float(self.clock.time))
         if not self._control_flags.is_halted:
             self._begin_afresh()
             self._tell(commands.Settle(decides=False))

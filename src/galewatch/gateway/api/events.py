@@ -38,6 +38,7 @@ from galewatch.gateway.http.http import (
     json_response,
     lines_response,
     numbering,
+    origin,
     query_limit,
     query_number,
     read_body,
@@ -108,7 +109,7 @@ async def post_events(request: web.Request) -> web.Response:
             raise InvalidInput("the body holds no event")
         batch = FrameBatch(len(rows.series), producer, seq, digest)
         try:
-            with intake.holdups.storing(channel(request), sender, rows):
+            with intake.holdups.storing(channel(request), sender, rows, origin(request)):
                 stored = await intake.store_rows(sender, rows, batch, len(body), basis, turn)
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if not (stored := await first_answer(basis)):

@@ -34,9 +34,11 @@ from galewatch.gateway.http.http import (
     authorize_sender,
     channel,
     current_names,
+    origin,
 )
 from galewatch.gateway.intake.fast_clocks import warn_if_ahead
 from galewatch.gateway.intake.intake import Intake
+from galewatch.gateway.intake.origins import Origin
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
@@ -192,17 +194,24 @@ async def _take(
     if intake.gateways_here > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.local_machine.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
-    await store(backend, intake, channel(request), sender, collected)
+    await store(backend, intake, channel(request), sender, collected, origin(request))
     request[IS_STORED] = True
     request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return collected
 
 
-async def store(backend: Backend, intake: Intake, way: str, sender: int, collected: Collected) -> None:
+async def store(
+    backend: Backend,
+    intake: Intake,
+    way: str,
+    sender: int,
+    collected: Collected,
+    whence: Origin | None = None,
+) -> None:
     if collected.series:
         with intake.room_for(sender, collected.size):
             rows = collected.rows(backend.names.index, backend.names.directory)
-            with intake.holdups.storing(way, sender, rows):
+            with intake.holdups.storing(way, sender, rows, whence):
                 batch = FrameBatch(len(collected.series))
                 stored = await intake.store_rows(sender, rows, batch, collected.size)
         collected.labelling.confirm(stored.first)

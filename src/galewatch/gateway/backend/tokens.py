@@ -13,7 +13,6 @@ from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 
-REVOKED_NAMES_MAX = 10_000
 TRIES = 20
 """At changing the tokens, since each other person's login makes this gateway's copy of them out of date."""
 KEPT_CHANGING = "the tokens kept changing: try again"
@@ -27,7 +26,7 @@ class TokenCopy:
         self._tokens: Tokens | None = None
         self._by_digest: dict[str, Grant] = {}
         self._names = {digest: FIRST_TOKEN}
-        """By digest, also of those that have been revoked since this process started."""
+        """By digest, also of senders' tokens that have been revoked."""
         self.basis = Basis(generation=-1, tokens_index=0)
         self._fetching = asyncio.Lock()
 
@@ -67,8 +66,7 @@ class TokenCopy:
     def _take(self, tokens: Tokens) -> None:
         self._tokens, self._by_digest = tokens, {grant.digest: grant for grant in tokens.granted.values()}
         self._by_digest |= tokens.logins
-        revoked = [pair for pair in self._names.items() if pair[0] not in self._by_digest]
-        self._names = dict(revoked[-REVOKED_NAMES_MAX:]) | {self._first.digest: FIRST_TOKEN}
+        self._names = tokens.revoked | {self._first.digest: FIRST_TOKEN}
         self._names |= {grant.digest: grant.name for grant in tokens.granted.values()}
 
     async def reach(self, head: Head) -> None:

@@ -48,10 +48,11 @@ class Connections:
         on_bytes: Callable[[int], None],
         unread_bytes_max: int = UNREAD_BYTES_MAX,
         kind: "Callable[[Connections, asyncio.Protocol], HttpConnection] | None" = None,
+        on_cut: Callable[[str], None] = lambda _: None,
     ) -> None:
-        """`on_bytes` is told the size of all that arrives."""
+        """`on_bytes` is told the size of all that arrives, and `on_cut` who has been cut off."""
         self._most, self.on_bytes, self._unread_bytes_max = most, on_bytes, unread_bytes_max
-        self._kind = kind or HttpConnection
+        self._kind, self.on_cut = kind or HttpConnection, on_cut
         self._idle: dict[HttpConnection, None] = {}
         self._busy: dict[HttpConnection, None] = {}
         """Those whose request is with its route."""
@@ -227,9 +228,12 @@ class HttpConnection(asyncio.Protocol):
     def cut_off(self) -> None:
         self._forget()
         if self._transport:
+            if peer := self._transport.get_extra_info("peername"):
+                self._connections.on_cut(peer[0])
             self._transport.abort()
         elif self._accepted:  # Whoever has the socket by now sees its end, and closes it.
             with contextlib.suppress(OSError):
+                self._connections.on_cut(self._accepted.getpeername()[0])
                 self._accepted.shutdown(socket.SHUT_RDWR)
 
     def _forget(self) -> None:

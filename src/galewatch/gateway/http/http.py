@@ -21,6 +21,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.holdups import channel_of
 from galewatch.gateway.intake.intake import Intake
+from galewatch.gateway.intake.origins import Origin
 from galewatch.json_text import decode_written
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Lack, Outdated, OutdatedCopy
@@ -239,12 +240,17 @@ def channel(request: web.Request) -> str:
     return channel_of(grant_of(request).name, request.path)
 
 
+def origin(request: web.Request) -> Origin:
+    return Origin(request.remote, request.path)
+
+
 def _note_refusal(request: web.Request, cause: str) -> None:
     """Every error passes here. Heartbeats are as lost with a bad batch or an expired token as with a 503."""
     route, token = _ROUTES_OF_EVIDENCE.get(request.path), _bearer(request)
-    if not route or not token or request.get(IS_STORED):
+    if not route or request.get(IS_STORED):
         return
-    if name := request.app[BACKEND].tokens.name_of(token_digest(token)):
+    request.app[INTAKE].holdups.note_turned_away(request.remote, route)
+    if token and (name := request.app[BACKEND].tokens.name_of(token_digest(token))):
         request.app[INTAKE].holdups.note_refusal(channel_of(name, route), _sender(request, name), cause)
 
 

@@ -19,10 +19,11 @@ import numpy as np
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Rows
 from galewatch.gate.records import Heartbeats
-from galewatch.gate.state.holdups import RETELL_S
+from galewatch.gate.state.holdups import BACKOFF_S_MAX, RETELL_S, gateway_name
 from galewatch.gate.state.memory import remember
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.intake.crowding import SLOW_S
+from galewatch.gateway.intake.origins import Origin, Origins
 from galewatch.gateway.intake.shares import SENDERS_MAX
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.schema import Policy, Target
@@ -33,13 +34,13 @@ DELAY_SHARE = 0.25
 BEHIND_S_MAX = 15.0
 """A sender whose requests wait is held back once it has fallen this far behind, or `DELAY_SHARE` of a
 `silent_for_s` if that is less."""
-BACKOFF_S_MAX = 60.0
-"""A refused sender may wait for as long as it has been refused before it tries again, up to this."""
 PAGE_AFTER_S, PAGE_AFTER_REQUESTS = 30.0, 5
 OVERLOADED = "overloaded"
 BEHIND = f"{OVERLOADED}: its requests wait, and it has fallen {{:.0f}} s behind"
 QUERIES = "the policy's queries"
 """The channel of the answers that gateways fetch."""
+_NAMED: tuple[Target, ...] = "service", "host", "tenant"
+"""The parts of a series' key after its signal. An instance has the first two."""
 
 
 def channel_of(token: str, route: str) -> str:
@@ -66,13 +67,15 @@ class Holdups:
         self._least_lag_s: dict[tuple[str, Hashable], float] = {}
         """What each sender's own clock and batching account for."""
         self._held_back: set[str] = set()
-        self._came: dict[str, dict[Target, set[str]]] = {}
-        """These two have yet to be logged."""
+        self._came: dict[tuple[str, str, Target], set[str]] = {}
+        """These two have yet to be logged. The second is by channel and signal."""
+        self._origins = Origins()
         self._told: dict[tuple[str, int], set[int]] = {}
         """By channel and epoch: the series of heartbeats that have lately been put in `_came`."""
         self._told_since = self._held_back_told_at = self._logged_at = self._took_heartbeats_at = -math.inf
         self._is_awaited = True
         """Whether the gates may expect another record. They may of an earlier process of this name."""
+        self._promised_every_s = math.inf
 
     def note_wait(self, sender: Hashable) -> None:
         remember(self._has_waited, sender, True, SENDERS_MAX)
@@ -84,6 +87,10 @@ class Holdups:
         remember(self._refused, (channel, sender), spell, SENDERS_MAX)
         self._note(channel, cause, now)
 
+    def note_turned_away(self, address: str | None, route: str | None = None) -> None:
+        """Whatever its token. `route` is None for a connection that was cut."""
+        self._origins.note_turned_away(address, route, time.monotonic())
+
     def _note(self, channel: str, cause: str, now: float) -> None:
         self._held_back.add(channel)
         if cause.startswith(OVERLOADED):  # The sender can mend any other cause, or it has its own page.
@@ -91,15 +98,20 @@ class Holdups:
             spell.last, spell.requests, spell.cause = now, spell.requests + 1, cause
 
     @contextlib.contextmanager
-    def storing(self, channel: str, sender: Hashable, rows: Rows) -> Iterator[None]:
+    def storing(
+        self, channel: str, sender: Hashable, rows: Rows, origin: Origin | None = None
+    ) -> Iterator[None]:
         """Enter it as soon as the rows have been numbered, and leave it once they are stored."""
         backend, began, key = self._backend, time.monotonic(), (channel, sender)
         silences_s = _silences_s(backend.settings.policy) if backend.configured else {}
-        if silences_s:
-            self._note_heartbeats(channel, rows, backend.names.index.catalog, silences_s)
+        has_heartbeats = bool(silences_s) and self._note_heartbeats(
+            channel, rows, backend.names.index.catalog, silences_s
+        )
         yield
         now, lag_s = time.monotonic(), max(0.0, backend.log.clock.time() - rows.ts.max())
         self._refused.pop(key, None)
+        if origin:
+            self._origins.note_stored(origin, channel, has_heartbeats, now)
         least_s = self._least_lag_s.get(key)
         if self._has_waited.pop(sender, False) or now - began >= SLOW_S:
             behind_s = lag_s - (least_s or 0.0)
@@ -108,19 +120,21 @@ class Holdups:
         elif least_s is None or lag_s < least_s:
             remember(self._least_lag_s, key, lag_s, SENDERS_MAX)
 
-    def _note_heartbeats(self, channel: str, rows: Rows, catalog: Catalog, signals: dict[str, float]) -> None:
+    def _note_heartbeats(self, channel: str, rows: Rows, catalog: Catalog, signals: dict[str, float]) -> bool:
+        """Returns whether there are any."""
         is_read = np.array([False, *(block.signal in signals for block in catalog.blocks), False])
         series = rows.series[is_read.take(catalog.starts.searchsorted(rows.series, side="right"))]
         if not len(series):
-            return
+            return False
         self._took_heartbeats_at = time.monotonic()
         told = self._told.setdefault((channel, rows.epoch), set())
         if new := set(series.tolist()) - told:
             told |= new
-            came = self._came.setdefault(channel, {})
-            for _, service, host, tenant in zip(*catalog.names_of(np.array(list(new))), strict=True):
-                of: Target = "service" if service else "host" if host else "tenant"
-                came.setdefault(of, set()).add(service or host or tenant)
+            for signal, *names in zip(*catalog.names_of(np.array(list(new))), strict=True):
+                for of, name in zip(_NAMED, names, strict=True):
+                    if name:
+                        self._came.setdefault((channel, signal, of), set()).add(name)
+        return True
 
     async def run(self) -> NoReturn:
         while True:
@@ -141,7 +155,8 @@ class Holdups:
                 self._held_back.add(channel)
         if silences_s := _silences_s(backend.settings.policy):
             every_s = max(TELL_EVERY_S, DELAY_SHARE * min(silences_s.values()))
-            due_since = now - every_s + TELL_EVERY_S / 2
+            self._held_back |= self._origins.kept_out(2 * every_s, max(silences_s.values()), now)
+            due_since = now - min(every_s, self._promised_every_s) + TELL_EVERY_S / 2
             has_news = self._came or (self._held_back and self._held_back_told_at <= due_since)
             if has_news or (self._is_awaited and self._logged_at <= due_since):
                 await self._log_heartbeats(every_s, now)
@@ -159,9 +174,11 @@ class Holdups:
 
     async def _log_heartbeats(self, every_s: float, now: float) -> None:
         came, held_back, self._came, self._held_back = self._came, self._held_back, {}, set()
-        listed = {channel: {of: sorted(ids) for of, ids in its.items()} for channel, its in came.items()}
+        listed: dict[str, dict[str, dict[Target, list[str]]]] = {}
+        for (channel, signal, of), ids in came.items():
+            listed.setdefault(channel, {}).setdefault(signal, {})[of] = sorted(ids)
         here, goes_on = self._backend.local_machine, now - self._took_heartbeats_at < RETELL_S
-        name, next_within_s = f"{here.machine.name}#{here.number}", 1.5 * every_s + TELL_EVERY_S
+        name, next_within_s = gateway_name(here.machine.name, here.number), 1.5 * every_s + TELL_EVERY_S
         self._is_awaited = True
         try:
             await self._backend.gates.append(
@@ -169,11 +186,10 @@ class Holdups:
             )
         except Unavailable:
             self._held_back |= held_back
-            for channel, its in came.items():
-                for of, ids in its.items():
-                    self._came.setdefault(channel, {}).setdefault(of, set()).update(ids)
+            for key, ids in came.items():
+                self._came.setdefault(key, set()).update(ids)
             raise
-        self._logged_at, self._is_awaited = now, goes_on
+        self._logged_at, self._is_awaited, self._promised_every_s = now, goes_on, every_s
         if held_back:
             self._held_back_told_at = now
 

@@ -35,6 +35,7 @@ LOGINS_MAX, LOGINS_EACH_MAX = 20_000, 20
 """Beyond the second, a person's new login ends their oldest."""
 RECEIPTS_MAX = 40_000
 CUTOFFS_MAX = 20_000
+REVOKED_MAX = 10_000
 CLOCKS_DIFFER_S = 30
 """How far the clock of an issuer of ID tokens may be from the log's."""
 _SUCCESSOR = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
@@ -161,6 +162,14 @@ class Tokens(msgspec.Struct):
     """Any person may have a cutoff up to this time that is not in `cutoffs`. See `mind_gap`."""
     receipts_of_0_9: int = 0
     """How many of the oldest receipts are from before an upgrade from 0.9.0."""
+    revoked: dict[str, str] = {}
+    """By digest, the oldest first: the names of tokens that could send, whose senders may still be trying."""
+
+    def withdraw(self, name: str) -> None:
+        if (grant := self.granted.pop(name, None)) and grant.may("send"):
+            self.revoked[grant.digest] = name
+            if len(self.revoked) > REVOKED_MAX:
+                del self.revoked[next(iter(self.revoked))]
 
     def mind_gap(self, time: float) -> None:
         """Takes in a table as of `time`. One from an earlier release has forgotten who was revoked."""
@@ -223,7 +232,7 @@ class Tokens(msgspec.Struct):
         own_logins = [digest for digest, login in self.logins.items() if login.name == order.name]
         if isinstance(order, Revoke):
             self.is_first_revoked |= order.name == FIRST_TOKEN
-            self.granted.pop(order.name, None)
+            self.withdraw(order.name)
             self._end_logins(own_logins)
             self._remember_revocation(order.name, time)
             return
@@ -318,7 +327,8 @@ def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
     if tokens is None or change is None:
         return tokens
     if isinstance(change, _NewGeneration):
-        tokens.granted.clear()
+        for name in list(tokens.granted):
+            tokens.withdraw(name)
         tokens.logins.clear()
         tokens.is_first_revoked, tokens.remembers_from = True, entry.time
     else:

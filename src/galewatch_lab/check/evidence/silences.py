@@ -38,7 +38,7 @@ class Silence(Fold):
     def __init__(self, condition: Condition) -> None:
         super().__init__(condition, [])
         self._possible: int = State.CLEAR
-        self._newest = self._newest_sent = self._flowed_s = -math.inf
+        self._newest = self._newest_sent = self._flowed_s = self._put_off_s = -math.inf
         self._is_pending = self._may_be_pending = False
         self._usual_lag_s = math.inf
         self._heard_at = self._onset = self._well_at = 0
@@ -79,14 +79,14 @@ class Silence(Fold):
         if most_s >= limit_s and flow.last_heard > self._newest + min(STEADY_GAP_S, limit_s / 4):
             self._onset = self._onset if self._possible & State.FIRING else self._heard_at
             self.doubt(State.FIRING, 0)
-        if least_s >= limit_s:
+        if min(least_s, flow.steady_s - self._put_off_s - NOTICED_S) >= limit_s:
             self._possible, self._dates = State.FIRING, []
         if most_s >= unknown_after_s and self._possible != State.FIRING:
             self.doubt(State.UNKNOWN, 0)
 
     def put_off(self, flow: _Flow) -> None:
-        """It need not fire until it has lasted long enough from now."""
-        self._flowed_s = flow.steady_s
+        """It need not fire until it has lasted long enough from now. It is no healthier for that."""
+        self._put_off_s = flow.steady_s
 
     def doubt(self, states: int, position: int) -> None:
         self._possible |= states

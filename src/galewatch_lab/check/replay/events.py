@@ -208,7 +208,7 @@ class Events:
     def _listen(self) -> None:
         evidence = self._world.evidence
         if held_up := self._holdups.since_last_asked(self._agenda.position, self._agenda.time):
-            evidence.silences.put_off(lambda number: self._log.series.describe(number)[1][0] in held_up)
+            evidence.silences.put_off(lambda number: held_up.covers(*self._log.series.describe(number)))
         for number in sorted(
             evidence.silences.tick(self._agenda.time, evidence.epoch.policy.unknown_after_s)
         ):
