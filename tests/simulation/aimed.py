@@ -314,7 +314,7 @@ async def backup_misses_an_attempt(stage, nemesis):
     await asyncio.sleep(20)
 
 
-async def snapshots_are_put_back(stage, nemesis):
+async def snapshots_are_put_back(stage, nemesis, patience_s=8):
     """Every machine goes back to before a drain, which is then ordered again. Only the target remembers."""
     disasters, start, ran = Disasters(stage, nemesis), MockTarget._start, []
     stage.faults.ambush_share = 0  # While the caller is frozen, nobody has read the refusal.
@@ -329,7 +329,7 @@ async def snapshots_are_put_back(stage, nemesis):
     async def drain_and_wait():
         await nemesis.await_recovery()
         await _order_drains(stage, "h12")
-        await asyncio.sleep(8)
+        await asyncio.sleep(patience_s)
 
     def start_and_count(target, order, quirk, now):
         status, runs_until = start(target, order, quirk, now)
@@ -370,6 +370,42 @@ async def refusal_goes_unread(stage, nemesis):
 
     with mock.patch.object(MockTarget, "_start", start_and_drop_refusal):
         await snapshots_are_put_back(stage, nemesis)
+
+
+async def _ambush_the_refused(stage, nemesis, harm):
+    """The executor that gets the target's 409 is harmed before it can report. The stop may only be later."""
+    start, statuses, harmed = MockTarget._start, [], []
+
+    def start_and_note(*given):
+        status, runs_until = start(*given)
+        statuses.append(status)
+        return status, runs_until
+
+    async def ambush(when):
+        if when == "after" and 409 in statuses and not harmed:
+            harmed.append(process := current())
+            harm(process)
+            await asyncio.sleep(0)
+
+    with (
+        mock.patch.object(MockTarget, "_start", start_and_note),
+        mock.patch.object(stage.faults, "_ambush", ambush),
+    ):
+        await snapshots_are_put_back(stage, nemesis, 8 + PROGRESS_S)
+    if not harmed:
+        raise Broken("no executor got the target's refusal")
+
+
+async def refused_caller_is_frozen(stage, nemesis):
+    await _ambush_the_refused(stage, nemesis, lambda process: process.pause(PROGRESS_S))
+
+
+async def refused_caller_is_killed(stage, nemesis):
+    def kill(process):
+        process.pause(float("inf"))
+        stage.timeline.after(0, process.host.crash, process)
+
+    await _ambush_the_refused(stage, nemesis, kill)
 
 
 def _surge(tenant, value=2):
@@ -600,9 +636,11 @@ STORMS = {
     backup_misses_an_attempt: Scope.SYSTEM,
     snapshots_are_put_back: Scope.SYSTEM,
     refusal_goes_unread: Scope.SYSTEM,
+    refused_caller_is_frozen: Scope.SYSTEM,
+    refused_caller_is_killed: Scope.SYSTEM,
     follower_wakes_late: Scope.DISCOVERY,
 }
-PUT_BACK = {snapshots_are_put_back, refusal_goes_unread}
+PUT_BACK = {snapshots_are_put_back, refusal_goes_unread, refused_caller_is_frozen, refused_caller_is_killed}
 QUIET = {
     *SCRIPTED,
     *PUT_BACK,
@@ -649,7 +687,7 @@ def _staging(aimed):
         yield mock.patch.object(system_stage, "Quirk", [])
     if aimed in SCRIPTED or aimed is groups_move:
         yield from (_plain(), _opening(draws=False))
-    if aimed in (actuator_moves, backup_misses_an_attempt, refusal_goes_unread):
+    if aimed in (actuator_moves, backup_misses_an_attempt, refusal_goes_unread, refused_caller_is_killed):
         yield from (_plain(), _opening(draws=True))
     if aimed is feeders_stall:  # Shards pick rows as workers do, and their check would come first.
         yield from (_plain(with_instances(Random(0), INVENTORY)), _opening(draws=True))

@@ -107,6 +107,8 @@ class _Judge:
             case records.Approve(subject=None) | records.Resolve(subject=None):
                 if not row.error:  # The life names the target of every action that exists.
                     raise Broken(f"an order about no action was obeyed: {order} gave {row}")
+                if not order.scope and row.error == FORBIDDEN:
+                    raise Broken(f"an order within its scope was forbidden: {order}")
                 return
             case records.Approve() | records.Resolve():
                 subject = order.subject
