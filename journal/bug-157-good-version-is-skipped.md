@@ -94,5 +94,5 @@ unless it has been merged, so it was not built.
 
 `tests/gate/deploys/test_merged_samples.py` has both. Nothing more is stored. Neither was timed, or run on real processes. With uneven scrapes a long stretch proves less, and the version stays unknown.
 
-**Still open.** Seed 818322 pages where the log allows a rollback (`tests/known_bugs/test_versions.py`). Its instance fired before it was listed, and five of its next samples were merged before any verdict was due.
+**Still open.** Seed 818322 pages where the log allows a rollback (`tests/known_bugs/test_paged_in_place_of_acting.py`). Its instance fired before it was listed, and five of its next samples were merged before any verdict was due.
 That stretch is the same whether or not three of them were healthy in a row, so no reading of the trace can tell. The row would have to keep the date of its last healthy run, which was not built.
