@@ -77,6 +77,18 @@ def test_a_sender_that_was_in_time_is_behind_until_it_is_in_time_again(gain_s, i
     assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed
 
 
+@pytest.mark.parametrize(("gain_s", "is_allowed"), [(0, False), (2, True)])
+def test_a_sender_that_is_cut_off_again_as_it_catches_up_is_behind_until_it_is_back(gain_s, is_allowed):
+    scene = Scene()
+    replay(scene, 0, 0, 0, 10)
+    scene.wait(30)
+    replay(scene, 0, 25, 2, 4)
+    scene.wait(50)
+    replay(scene, 20, 60, gain_s, 40)
+    scene.act("drain_host", "h7")
+    assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed
+
+
 def test_a_lag_that_wavers_around_the_limit_waits_only_once():
     scene = Scene()
     for step in range(12):

@@ -3,6 +3,7 @@
 import math
 import random
 from collections import defaultdict
+from itertools import pairwise
 
 import pytest
 
@@ -90,6 +91,62 @@ def test_an_exporter_replaces_one_that_it_overlapped_only_briefly(together, is_r
     sites.scrape(a=STALE, a2=0)
     sites.scrape(3, a2=0)
     assert sites.is_well() == is_replaced
+
+
+@pytest.mark.parametrize("stand_ins", [["a2"], ["a2", "a3"]])
+def test_an_exporter_that_fails_over_and_back_leaves_no_series_missing(stand_ins):
+    sites = Sites()
+    sites.scrape(30, a=0)
+    for old, new in pairwise(["a", *stand_ins, "a"]):
+        sites.scrape(**{old: STALE})
+        sites.scrape(4, **{new: 0})
+        assert sites.is_well()
+    sites.scrape(30, a=0)
+    assert sites.is_well() and not sites.observations.lost_firing(sites.time)
+
+
+def test_an_exporter_that_is_back_beside_its_stand_in_does_not_replace_it_later():
+    sites = Sites()
+    sites.scrape(30, a=0)
+    sites.scrape(a=STALE)
+    sites.scrape(4, a2=0)
+    sites.scrape(30, a=0, a2=0)
+    sites.scrape(a=0, a2=STALE)
+    sites.scrape(30, a=0)
+    assert not sites.is_well()
+
+
+@pytest.mark.parametrize(
+    ("second", "together", "is_awaited"), [("a2", 3, False), ("a2", 40, True), ("b", 3, True)]
+)
+def test_a_second_exporter_of_one_system_is_awaited_only_once_it_has_lasted(second, together, is_awaited):
+    sites = Sites()
+    sites.scrape(30, a=0)
+    sites.scrape(together, a=0, **{second: 0})
+    sites.scrape(a=0, **{second: STALE})
+    sites.scrape(30, a=0)
+    assert sites.is_well() != is_awaited
+
+
+@pytest.mark.parametrize("ends_by", [{"a2": STALE}, {}], ids=["stale", "silence"])
+def test_one_exporters_replacement_does_not_stand_in_for_another_that_is_silent(ends_by):
+    sites = Sites()
+    sites.scrape(30, a=0, a2=0)
+    sites.scrape(a=STALE, a2=0)
+    for reporting in [{"a2": 0}] + [{"a2": 0, "a3": 0}] * 5 + [{"a3": 0} | ends_by] + [{"a3": 0}] * 40:
+        sites.scrape(**reporting)
+        assert not sites.is_well()
+
+
+def test_one_of_several_exporters_has_moved_once_the_others_have_outlasted_the_overlap():
+    sites = Sites()
+    sites.scrape(30, a=0, a2=0)
+    sites.scrape(a=STALE, a2=0)
+    sites.scrape(5, a2=0)
+    for _ in range(26):
+        sites.scrape(a2=0, a3=0)
+        assert not sites.observations.lost_firing(sites.time)
+    assert sites.is_well()
 
 
 def test_one_new_exporter_does_not_replace_two():

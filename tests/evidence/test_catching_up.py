@@ -117,6 +117,30 @@ def test_a_sender_is_acted_on_as_soon_as_it_is_back_at_its_usual_lag(usual_lag_s
     assert firing == list(range(205, 300 - usual_lag_s))
 
 
+@pytest.mark.parametrize("speed", [1, 1.05])
+def test_a_sender_that_is_cut_off_again_as_it_catches_up_waits_however_slowly_it_replays(speed):
+    arrivals = [(dated_s, dated_s, 0) for dated_s in range(6)]
+    arrivals += [(30 + (dated_s - 5) / 3, dated_s, 0) for dated_s in range(6, 18)]
+    arrivals += [
+        (80 + (dated_s - 17) / speed, dated_s, 50 * (25 <= dated_s < 50)) for dated_s in range(18, 200)
+    ]
+    assert "firing" not in {stage.state() for _, stage in play(arrivals, 200)}
+
+
+@pytest.mark.parametrize(("siblings_lag_s", "state"), [(60, "unknown"), (0, "firing")])
+def test_a_new_late_series_waits_if_its_sibling_is_replaying(siblings_lag_s, state):
+    stage = Stage()
+    stage.hardware(*[0] * 5, gap_s=1, variant=1 << 16)
+    stage.time += 60
+    for _ in range(40):
+        stage.hardware(0, gap_s=1, ago_s=siblings_lag_s, variant=1 << 16)
+        stage.hardware(50, gap_s=0, ago_s=60, variant=2 << 16)
+        stage.expire()
+    assert stage.state() == state
+    stage.hardware(50, gap_s=1, variant=2 << 16)
+    assert stage.state() == "firing"
+
+
 def test_a_person_is_told_of_a_recovery_whose_sender_stays_behind():
     arrivals = [(dated_s + 40 * (dated_s >= 20), dated_s, 50 * (dated_s < 20)) for dated_s in range(200)]
     stage = list(play(arrivals, 130))[-1][1]

@@ -171,7 +171,7 @@ class Readings:
     def lost_firing(self, time: float) -> list[int]:
         """The series with a variant that fell silent while it was firing, and has no successor.
         A site's count even if they were clear."""
-        of_sites = self.rosters.lost(time - self.world.policy.unknown_after_s)
+        of_sites = self.rosters.lost(time, self.world.policy.unknown_after_s)
         return sorted({*silence.lost_firing(self.tables, time), *of_sites})
 
     def crowded(self, time: float) -> list[int]:

@@ -8,7 +8,7 @@ Invariant: a roster is replaced, and never changed in place.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import groupby
 from operator import attrgetter, itemgetter
 
@@ -26,6 +26,8 @@ from galewatch.policy.world import World
 ABSENT_MAX = 256
 """A roster keeps the newest so many of its absent series. Any one of them holds an action back."""
 
+FORERUNNERS_MAX = 8
+
 
 class Enrolled(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One series. The two servers of an HA pair share an entry."""
@@ -38,11 +40,22 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, gc=False):
     position: int
     """Of its last sample."""
     is_absent: bool = False
+    forerunners: tuple[int, ...] = ()
+    """The `labels` of the last few series that had its place."""
 
     def gives_way_to(self, other: "Enrolled", silence_s: float) -> bool:
         """Whether the other is this exporter at a new address. A brief overlap is only a rolling restart."""
         began_in_time = other.born > min(self.heard, max(self.heard - silence_s, self.born + silence_s))
         return self.family == other.family != 0 and began_in_time
+
+    def only_overlapped(self, other: "Enrolled", silence_s: float) -> bool:
+        """Whether it came to replace the other, and soon left again, as in a rollout that fails."""
+        was_brief = other.born + silence_s < self.born and self.heard < self.born + silence_s
+        return self.family == other.family != 0 and was_brief
+
+    def in_place_of(self, old: "Enrolled") -> "Enrolled":
+        """It takes the old one's date, so it takes no second place."""
+        return replace(self, born=old.born, forerunners=(*old.forerunners, old.labels)[-FORERUNNERS_MAX:])
 
 
 class Headcount(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -81,22 +94,32 @@ class Roster(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def has_absentees(self) -> bool:
         return any(one.is_absent for one in self.enrolled) or any(one.is_absent for one in self.counts)
 
-    def is_partly_lost(self, silent_before: float) -> bool:
-        """Whether some series have been away since then, beside others that report."""
-        if all(one.is_absent for one in self.enrolled):
+    def is_partly_lost(self, time: float, silence_s: float) -> bool:
+        """Whether some series have long been away with no heir in sight, beside others that report."""
+        if not (present := [one for one in self.enrolled if not one.is_absent]):
             return False
-        last_seen = [one.heard for one in self.enrolled if one.is_absent]
+        last_seen = [
+            one.heard
+            for one in self.enrolled
+            if one.is_absent and not any(one.gives_way_to(other, silence_s) for other in present)
+        ]
         last_seen += [one.even_at for one in self.counts if one.is_absent]
-        return min(last_seen, default=math.inf) < silent_before
+        return min(last_seen, default=math.inf) < time - silence_s
 
     def with_only(self, present: list[Enrolled], silence_s: float) -> "Roster":
         known = {one.labels: one for one in self.enrolled}
-        now = {one.labels: replace(one, born=known.pop(one.labels, one).born) for one in present}
-        absent = list[Enrolled]()
-        for one in sorted(known.values(), key=attrgetter("heard", "labels")):
-            if heir := next((other for other in now.values() if one.gives_way_to(other, silence_s)), None):
-                now[heir.labels] = replace(heir, born=one.born)  # So it takes no second place.
-            else:
+        replaced = {labels for one in self.enrolled for labels in one.forerunners}
+        now, absent = dict[int, Enrolled](), list[Enrolled]()
+        for one in present:
+            if before := known.get(one.labels):
+                now[one.labels] = replace(one, born=before.born, forerunners=before.forerunners)
+            else:  # One that is back after it was replaced is new, although its row may not be.
+                now[one.labels] = replace(one, born=one.heard) if one.labels in replaced else one
+        gone = (one for one in self.enrolled if one.labels not in now)
+        for one in sorted(gone, key=attrgetter("heard", "labels")):
+            if heir := _heir_of(one, now.values(), silence_s):
+                now[heir.labels] = heir.in_place_of(one)
+            elif not any(one.only_overlapped(other, silence_s) for other in now.values()):
                 absent.append(replace(one, is_absent=True))
         enrolled = (*now.values(), *absent[-ABSENT_MAX:])
         kept = {one.labels for one in enrolled}
@@ -104,6 +127,15 @@ class Roster(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 _EMPTY = Roster()
+
+
+def _heir_of(gone: Enrolled, present: Collection[Enrolled], silence_s: float) -> Enrolled | None:
+    """A newcomer is no heir while it may have come to replace an older series that is still present."""
+    for heir in present:
+        rivals = (one for one in present if one.born < heir.born and one.gives_way_to(heir, silence_s))
+        if gone.gives_way_to(heir, silence_s) and not any(rivals):
+            return heir
+    return None
 
 
 class Rosters(dict[int, Roster]):
@@ -129,8 +161,8 @@ class Rosters(dict[int, Roster]):
     def lacks_a_series(self, series: int) -> bool:
         return self.get(series, _EMPTY).has_absentees
 
-    def lost(self, silent_before: float) -> list[int]:
-        return [series for series, roster in self.items() if roster.is_partly_lost(silent_before)]
+    def lost(self, time: float, silence_s: float) -> list[int]:
+        return [series for series, roster in self.items() if roster.is_partly_lost(time, silence_s)]
 
     def retract(self, series: int, retraction: Retraction) -> None:
         if roster := self.get(series):

@@ -340,8 +340,8 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 // Senders that are catching up
 
 // Takes the lag of a row's newest sample. A sender that has fallen far behind its usual lag may be replaying a backlog,
-// at any speed, so it waits until it is back there. One with no usual lag yet waits until its next sample is overdue,
-// and again after each gain or fall. A gain in mid-wait proves a replay, which may only have stalled if time passes.
+// at any speed, so it waits until it is back there, and so does a new sibling. One with no usual lag yet waits until its next
+// sample is overdue, and again after each gain or fall. A gain in mid-wait proves a replay, which may only have stalled.
 static void follow_lag(const struct table *t, struct row *row, const struct sample *s) {
     struct lag *lag = &row->base.lag;
     const double late_s = t->rule.late_s, lag_s = smaller(s->time - s->ts, UINT16_MAX);
@@ -350,10 +350,10 @@ static void follow_lag(const struct table *t, struct row *row, const struct samp
     if (has_lost_its_pace(lag) && lag->least_s >= late_s && lag_s <= lag->least_s + late_s) *lag = (struct lag){.least_s = lag->least_s};
     if (lag_s <= late_s || has_lost_its_pace(lag)) return;
     const double gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
-    const int usual_s = gap_s < INFINITY ? lag->least_s : series_of(t, row->slot)->usual_lag - 1;
-    const bool was_waiting = s->time <= end_of_wait(lag), has_fallen_far = !was_waiting && usual_s >= 0 && lag_s > usual_s + 2 * late_s;
-    if (has_fallen_far) *lag = (struct lag){.behind_until = s->time, .is_gaining = true, .least_s = larger(usual_s, 1)};
-    if (has_fallen_far) return;
+    int usual_s = gap_s < INFINITY ? lag->least_s : series_of(t, row->slot)->usual_lag - 1;
+    if (gap_s == INFINITY) FOR_ROWS(other, t, row->slot) if (has_lost_its_pace(&other->base.lag)) usual_s = other->base.lag.least_s;
+    const bool was_waiting = s->time <= end_of_wait(lag), has_fallen_far = (!was_waiting || usual_s <= 2 * late_s) && usual_s >= 0 && lag_s > usual_s + 2 * late_s;
+    if (has_fallen_far) { *lag = (struct lag){.behind_until = s->time, .is_gaining = true, .least_s = larger(usual_s, 1)}; return; }
     // A sender that is late and sends in batches wavers, so only a large loss is a new fall.
     const double waver_s = lag->least_s >= late_s && !lag->is_gaining ? 2 * late_s : late_s;
     const bool falls = !lag->least_s || lag_s > lag->least_s + waver_s, gains = lag_s < lag->least_s - 1;

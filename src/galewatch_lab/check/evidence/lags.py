@@ -35,13 +35,14 @@ class _Wait:
             self.usual_s = self.least_s = max(0, math.floor(lag_s)) if may_waver else 0
             self.until, self._is_gaining, self._is_off_pace = -math.inf, False, False
             return False
-        if least_s and not (self._is_off_pace or was_gaining or time <= self.until):
+        was_waiting = self._is_off_pace or was_gaining or time <= self.until
+        if least_s and (not was_waiting or (least_s <= 2 * LATE_S and lag_s > least_s + 2 * LATE_S)):
             self.usual_s = least_s
         if (usual_s := self.usual_s) is not None:
             margin_s = LATE_S * (usual_s >= LATE_S) if self._is_off_pace else 2 * LATE_S
             was_off_pace, self._is_off_pace = self._is_off_pace, lag_s > usual_s + margin_s
             if was_off_pace or self._is_off_pace:
-                self.least_s, self.until = usual_s, -math.inf
+                self.least_s, self.until, self._is_gaining = usual_s, -math.inf, False
                 return False
         allowed_s = 2 * LATE_S if least_s >= LATE_S and not was_gaining else LATE_S
         falls, gains = not least_s or lag_s > least_s + allowed_s, lag_s < least_s - 1
