@@ -16,6 +16,8 @@ The questions were whether each is as strict as what it replaces, and whether a 
 | Storms that put snapshots back, and can harm the executor that gets the 409 | 2, by chance | 0 | 2, always |
 | Runs of such storms that CI makes with nothing planted | 2 | 4 | 6 |
 
+We ran the new test once, and all 103 bugs were caught. That took 17 minutes on three shared cores, at load averages of 90 to 190, while other changes were being taken in.
+
 ## Verdicts
 
 | Change | Verdict | Why |
