@@ -156,7 +156,8 @@ def test_only_this_clusters_faults_are_acted_on_and_only_true_recoveries_are_und
     for tenant in "t1", "t2":
         stack.exports("cpu", 100, tenant=tenant, job="pods", instance=f"greedy-{tenant}")
         stack.exports("cpu", 1, tenant=tenant, job="pods", instance=f"modest-{tenant}")
-        stack.exports("up", 1, job="pods", instance=f"greedy-{tenant}")
+        for pod in "greedy", "modest":
+            stack.exports("up", 1, job="pods", instance=f"{pod}-{tenant}")
     stack.set("prometheus", f"{stack.front}?header.X-Scope-OrgID=team-a")
 
     for host in "h3", "h4", "h8":
