@@ -7,7 +7,7 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer, elements_of
-from galewatch.ingest.scrape_dates import Query
+from galewatch.ingest.scrape_dates import Measurement, Query
 from tests.runbooks.gateway import Gateway
 
 DISKS = """
@@ -35,6 +35,23 @@ def test_each_answer_that_names_no_scrapes_is_one_reading():
     gateway = Gateway(DISKS)
     assert [answer(gateway, var=0.01, boot=0.5, proc="NaN") for _ in range(3)] == ["clear", "clear", "firing"]
     assert answer(gateway, 3, var=0.5, boot=0.5, proc="NaN") == "clear"
+
+
+def test_an_answer_that_cannot_be_stored_whole_is_refused(monkeypatch):
+    monkeypatch.setattr("galewatch.ingest.limits.EXPANDED_BYTES_MAX", 20_000)
+    monkeypatch.setattr("galewatch.ingest.collector._ROOM_IF_DECLARED", 25_000)
+    assert answer(Gateway(DISKS), 3, **{f"{n:10}": 0.01 for n in range(50)}) == "firing"
+    with pytest.raises(InvalidInput, match=r"50 series cannot be stored whole.*of text and labels"):
+        answer(Gateway(DISKS), **{f"{n:1000}": 0.01 for n in range(50)})
+
+
+def test_one_element_with_too_many_labels_fails_its_answer():
+    gateway = Gateway(DISKS)
+    labels = [{"host": "h0"}, {"host": "h0"} | {f"label_{n}": "x" for n in range(256)}]
+    measured = [Measurement(one, 0.5, gateway.time, 0) for one in labels]
+    for _ in range(2):  # The second time, the reader knows the series.
+        with pytest.raises(InvalidInput, match="has over 256 labels"):
+            decode_answer("free", measured, gateway.reader, gateway.time)
 
 
 def test_a_run_of_answers_lasts_as_long_as_so_many_declared_scrapes():

@@ -125,7 +125,7 @@ class Collector:
         self._packed: dict[bytes, bytes] = {b"": b""}
         """One copy of each `Series.packed`, since a sender's log records mostly have the same."""
         self._copied_bytes = self._packed_bytes = self._unusual_bytes = self._rejected = self._copies = 0
-        self._first_rejection = ""
+        self.first_rejection = ""
 
     def read(
         self,
@@ -277,7 +277,7 @@ class Collector:
             traits, ts, value, variants = traits[is_kept], ts[is_kept], value[is_kept], variants[is_kept]
             labelling = Labelling(series, traits, ts, value)
         self._notice_disputes(series, traits)
-        left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
+        left_out = f"{self._rejected:,} left out and the rest stored. The first: {self.first_rejection}"
         return Collected(
             self._source,
             series,
@@ -309,9 +309,9 @@ class Collector:
                     self.notices.update([dispute.notice(signal)])
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
-        if not self._first_rejection:
+        if not self.first_rejection:
             which = f"a record of {name[:100]!r}" if name else "a record"
-            self._first_rejection = f"{which} {cause}"
+            self.first_rejection = f"{which} {cause}"
         self._rejected += count
         self._check_count(self._rejected)
 
@@ -319,7 +319,7 @@ class Collector:
         """Raises if records were rejected, none was read and nobody is paged. An empty success is too easily
         overlooked."""
         if self._rejected and not (sound or self._added or self.notices):
-            raise InvalidInput(f"no record can be read. The first: {self._first_rejection}")
+            raise InvalidInput(f"no record can be read. The first: {self.first_rejection}")
 
     def _check_count(self, count: int) -> None:
         if count > limits.EVENTS_MAX:

@@ -86,7 +86,10 @@ def decode_answer(
     query: Query | None = None,
     site: str = "",
 ) -> Collected:
-    """Every element is of the `site` that was asked, whatever its labels."""
+    """Every element is of the `site` that was asked, whatever its labels.
+
+    Raises `InvalidInput` unless all can be stored. What is left out may be a healthy subject's bad series.
+    """
     collector, asked_site = Collector(QUERIES, reader), reader.site(site)
 
     def read(rows: Integers) -> Iterator[Series]:
@@ -104,4 +107,10 @@ def decode_answer(
     asked = labels_of(query) if query else {}
     series.append(collector.read(signal, asked, Origin.PLAIN, outcome, signals=[signal], site=asked_site))
     traits = np.concatenate([traits, traits_of(series[-1:])])
-    return collector.collect(series, traits, times, values, traits["variant"].copy())
+    collected = collector.collect(series, traits, times, values, traits["variant"].copy())
+    if collected.rejected:
+        raise InvalidInput(
+            f"its answer of {len(measured):,} series cannot be stored whole, so ask for fewer series or"
+            f" labels, as with `max by (...)`. The first that was left out: {collector.first_rejection}"
+        )
+    return collected
