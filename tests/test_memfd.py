@@ -23,6 +23,6 @@ def test_a_parent_sees_its_childs_pulse():
 
 def test_a_command_gets_its_input():
     async def run():
-        return await (await Process.start(["cat"], b"request")).end()
+        return await (await Process.start(["cat"], b"request", "a/1")).end()
 
     assert asyncio.run(run()) == (0, "request")

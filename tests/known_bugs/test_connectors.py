@@ -2,16 +2,11 @@
 
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput
 from galewatch.gate import records
-from galewatch.ingest import limits
-from galewatch.ingest.queries import decode_answer
-from galewatch.ingest.scrape_dates import Measurement
 from galewatch.policy.inventory import Patch
 from galewatch.runner.process import birth_of
 from tests.known_bugs.staging import given, with_control
 from tests.programs import eventually
-from tests.runbooks.asking import START
 from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import DRAINS, HOSTS, Site
 from tests.runner.rig import kill, runner_in
@@ -23,21 +18,11 @@ conditions: {bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}}
 """
 
 
-@with_control("length", 10, 1000, "5221: nobody reads how many of an answer's elements were left out")
-def test_5221_an_answer_counts_whole_or_is_reported(length, monkeypatch):
-    monkeypatch.setattr(limits, "EXPANDED_BYTES_MAX", 20_000)
-    monkeypatch.setattr("galewatch.ingest.collector._ROOM_IF_DECLARED", 25_000)
-    measured = [Measurement({"host": f"h{n}", "image": "x" * length}, 1, START, 0) for n in range(50)]
-    try:
-        collected = decode_answer("errors", measured, Gateway(ERRORS % ", query: errors").reader, START)
-    except InvalidInput:
-        return
-    assert collected.notices or not collected.rejected
-
-
-@with_control("waiting", ":", "echo waiting", "5222: an orphan is known only by its session's leader")
-def test_5222_the_next_runner_names_work_that_has_outlived_its_script(tmp_path, waiting):
-    script = f'sleep 60 >/dev/null 2>&1 & echo "[$$, $!]" > "$0"; while sleep 0.1; do {waiting}; done'
+@with_control("prefix", "", "env -i", "5222: with its leader gone, a session is known only by a variable")
+def test_5222_the_next_runner_names_work_that_has_cleared_its_environment(tmp_path, prefix):
+    script = (
+        f'{prefix} sleep 60 >/dev/null 2>&1 & echo "[$$, $!]" > "$0"; while sleep 0.1; do echo waiting; done'
+    )
     with runner_in(tmp_path) as runner:
         runner.declare(job={"argv": ["/bin/sh", "-c", script, str(runner.record)]})
         runner.start(), runner.execute()
@@ -45,12 +30,11 @@ def test_5222_the_next_runner_names_work_that_has_outlived_its_script(tmp_path, 
         try:
             runner.settle()  # It is answered after the sync of the process's number.
             runner.kill(), runner.start()
-            if waiting != ":":
-                eventually(lambda: not birth_of(leader), "the script to get SIGPIPE")
+            eventually(lambda: not birth_of(leader), "the script to get SIGPIPE")
             given(birth_of(work))
             assert "still running" in runner.settle()["note"]
         finally:
-            kill(leader), kill(work)
+            kill(work)
 
 
 @with_control("route", "otlp", "lines", "5223: a plain event's variant leaves out its metric's name")

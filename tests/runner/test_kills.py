@@ -1,12 +1,14 @@
 """The runner dies at each point of an attempt's life, and never runs that attempt again."""
 
+import os
 import re
 import shutil
+import subprocess
 
 import psutil
 import pytest
 
-from galewatch.runner.process import birth_of
+from galewatch.runner.process import MARK, birth_of, survivor_of
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
 from tests.runner.rig import PASSWORD, kill
@@ -68,6 +70,36 @@ def test_the_next_runner_aborts_a_command_that_outlived_the_last(runner):
     assert f"still running, as process {pid}" in runner.settle()["note"]
     assert runner.settle(abort="a stop")["state"] == "unknown"
     eventually(lambda: not birth_of(pid), "it to end")
+
+
+def test_the_next_runner_aborts_work_that_outlived_its_script(unstarted):
+    runner = unstarted
+    script = 'sleep 60 >/dev/null 2>&1 & echo "[$$, $!]" > "$0"; while sleep 0.1; do echo waiting; done'
+    runner.declare(job={"argv": ["/bin/sh", "-c", script, str(runner.record)]})
+    runner.start(), runner.execute()
+    leader, work = runner.began()
+    runner.settle()  # It is answered after the sync of the process's number.
+    runner.kill(), runner.start()
+    eventually(lambda: not birth_of(leader), "the script to get SIGPIPE")
+    assert f"still running, as process {work}" in runner.settle()["note"]
+    assert birth_of(work)
+    assert runner.settle(abort="a stop")["state"] == "unknown"
+    eventually(lambda: not birth_of(work), "the work to end")
+    assert "still running" not in runner.settle()["note"]
+
+
+@pytest.mark.parametrize("mark", [None, "a/2", "a/1"])
+def test_a_session_with_no_leader_is_an_attempts_only_by_its_mark(mark):
+    """A stranger's daemon may have got the number that the attempt's session had."""
+    script = "exec 3<&0; cat <&3 >/dev/null & echo $!"
+    env = {"PATH": os.environ["PATH"]} | ({MARK: mark} if mark else {})
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(["/bin/sh", "-c", script], env=env, start_new_session=True, **pipes) as leader:
+        daemon = int(leader.stdout.readline())
+        leader.wait()
+        eventually(lambda: psutil.Process(daemon).cmdline() == ["cat"], "the daemon to begin")
+        assert survivor_of(leader.pid, 1.0, "a/1") == (daemon if mark == "a/1" else None)
+        assert survivor_of(os.getpid(), 1.0, "a/1") is None
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="this test needs strace")

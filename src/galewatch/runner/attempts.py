@@ -15,10 +15,11 @@ from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
 from typing import NamedTuple
+from urllib.parse import quote
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.runner.commands import Command, ExecuteRequest
-from galewatch.runner.process import Process, birth_of
+from galewatch.runner.process import Process, birth_of, survivor_of
 from galewatch.runner.sessions import KILL_AFTER_S, Sessions
 from galewatch.runner.store import AttemptStore, Key, Record
 
@@ -45,6 +46,10 @@ _LOW_FENCE = "its fence is below the target's highest"
 
 def is_fenced_off(record: Record) -> bool:
     return record.state == "void" and record.note.startswith(_LOW_FENCE)
+
+
+def _mark_of(key: Key) -> str:
+    return f"{quote(key.id)}/{key.attempt}"  # An id may hold what an environment cannot.
 
 
 @dataclass
@@ -137,10 +142,12 @@ class Attempts:
         record = await self._store.durably(lambda: self._store.find(key) or self._store.add(key, "void"))
         if abort:
             self._abort(key)  # It may have been admitted meanwhile.
-        if record.state == "unknown" and record.pid and record.born and birth_of(record.pid) == record.born:
+        if record.state != "unknown" or not record.pid:
+            return record
+        if survivor := await asyncio.to_thread(survivor_of, record.pid, record.born, _mark_of(key)):
             if abort:
                 self._sessions.end(record.pid)
-            return record._replace(note=f"{record.note}. It is still running, as process {record.pid}")
+            return record._replace(note=f"{record.note}. It is still running, as process {survivor}")
         return record
 
     async def stop(self) -> None:
@@ -165,7 +172,7 @@ class Attempts:
 
     async def _run(self, key: Key, run: _Run, argv: list[str], body: bytes, started: asyncio.Event) -> None:
         try:
-            process = await Process.start(argv, body + b"\n")
+            process = await Process.start(argv, body + b"\n", _mark_of(key))
         except OSError as error:
             process, end = None, Record("failed", f"{argv[0]} could not be started: {error.strerror}")
         finally:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import subprocess
 
 import psutil
@@ -12,6 +13,8 @@ OUTPUT_BYTES_KEPT = 400
 """With the words before it, this fits the 500 characters of a note that an executor logs."""
 LAST_OUTPUT_PATIENCE_S = 0.2
 """A daemon that the command has started may keep its output open for ever."""
+MARK = "GALEWATCH_ATTEMPT"
+"""A variable that a command's processes inherit. It shows whose they are once their leader has gone."""
 
 
 class Process(asyncio.SubprocessProtocol):
@@ -22,7 +25,7 @@ class Process(asyncio.SubprocessProtocol):
         self._exited, self._closed = asyncio.Event(), asyncio.Event()
 
     @classmethod
-    async def start(cls, argv: list[str], given: bytes) -> "Process":
+    async def start(cls, argv: list[str], given: bytes, mark: str) -> "Process":
         # Input comes from a file in memory. Through a pipe, a runner that is killed could leave it cut short.
         with open(memfd.create("request"), "w+b") as stdin:
             stdin.write(given)
@@ -32,6 +35,7 @@ class Process(asyncio.SubprocessProtocol):
                 *(one.encode() for one in argv),
                 stdin=stdin,
                 stderr=subprocess.STDOUT,
+                env=os.environ | {MARK: mark},
                 start_new_session=True,
             )
         return process
@@ -74,4 +78,18 @@ def birth_of(pid: int) -> float | None:
     with contextlib.suppress(psutil.Error):
         process = psutil.Process(pid)
         return None if process.status() == psutil.STATUS_ZOMBIE else process.create_time()
+    return None
+
+
+def survivor_of(leader: int, born: float | None, mark: str) -> int | None:
+    """A live process that proves the session of this number to be the command's.
+
+    The number alone does not: once a session has emptied, a stranger's daemon may get it.
+    """
+    if born and birth_of(leader) == born:
+        return leader
+    for pid in psutil.pids():
+        with contextlib.suppress(psutil.Error, OSError):
+            if os.getsid(pid) == leader and psutil.Process(pid).environ().get(MARK) == mark:
+                return pid
     return None
