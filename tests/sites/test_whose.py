@@ -90,6 +90,24 @@ def test_labels_that_fit_two_stories_reach_no_site(route, label, labels, address
 
 
 @pytest.mark.parametrize("route", WAYS_IN)
+@pytest.mark.parametrize(
+    ("match", "labels", "expected"),
+    [
+        (["k8s_cluster_name=~east|east-.*"], {"cluster": "east"}, "unmatched"),
+        (["k8s_cluster_name=~east|east-.*"], {"cluster": "ceph"}, "h1"),
+        (["k8s_cluster_name=~e.*", "env=live"], {"cluster": "east", "env": "live"}, "unmatched"),
+        (["k8s_cluster_name!=prod"], {"cluster": "east"}, "unmatched"),
+        (["cluster=~east|"], {"cluster": "ceph", "k8s_cluster_name": "east"}, "unmatched"),
+        (["cluster=~east|"], {"cluster": "east", "k8s_cluster_name": "eks-17"}, "east/h1"),
+        (["cluster=~east|"], {"env": "live"}, "h1"),
+        (["cluster!=prod"], {"cluster": "prod", "k8s_cluster_name": "eks-17"}, "h1"),
+    ],
+)
+def test_a_series_that_a_sites_pattern_may_name_reaches_no_namesake(route, match, labels, expected):
+    assert fate(SitesRig(east={"match": match}), route, labels) == expected
+
+
+@pytest.mark.parametrize("route", WAYS_IN)
 def test_a_cluster_that_the_match_cannot_vouch_for_is_marked_as_in_doubt(route):
     rig = rig_by("k8s_cluster_name")
 
@@ -143,6 +161,24 @@ EAST = Site(TARGETS, name="east", match=("cluster=east",))
 )
 def test_an_unlabelled_target_joins_a_named_site_only_if_the_list_can_be_no_others(other, targets, expected):
     assert [host.id for host in hosts_in(targets, Share.of(EAST, [other, EAST])).hosts] == expected
+
+
+@pytest.mark.parametrize(
+    ("of_other", "clusters", "expected"),
+    [
+        (("cluster=eu", "env=test"), ["", "", "", "ceph"], ["h0"]),
+        (("cluster=eu", "env=test"), ["", "", "", "eu"], ["h3"]),
+        (("cluster=us", "env=live"), ["", "", "", ""], []),
+    ],
+)
+def test_a_label_that_all_of_a_servers_sites_require_may_be_its_external_one(of_other, clusters, expected):
+    sites = [
+        Site(TARGETS, name="a", match=("cluster=eu", "env=live")),
+        Site(TARGETS, name="b", match=of_other),
+    ]
+    envs = "live", "test", "", "live"
+    targets = [{"cluster": cluster, "env": env} for cluster, env in zip(clusters, envs, strict=True)]
+    assert [host.id for host in hosts_in(targets, Share.of(sites[0], sites)).hosts] == expected
 
 
 def test_a_partial_list_gives_no_unlabelled_target_to_a_site_whose_own_have_labels():

@@ -1,17 +1,17 @@
 """Which of a Prometheus's targets are one site's. No IO.
 
 A target has none of its server's external labels. So one that lacks the label of a site's `match` is still
-that site's if the server is the site's alone, and the server labels no target as the site's.
+that site's if the server is the site's alone, and the server labels no target as the site's. Likewise a
+matcher that all of a server's sites have, and that no target fits, is taken to be about an external label.
 """
 
 from collections.abc import Iterable
-from itertools import chain
 from typing import NamedTuple
 
 from galewatch.discovery.table import InventoryTable
 from galewatch.discovery.targets import ScrapeTarget
 from galewatch.gate.state.sites import Site, reads_the_source_of
-from galewatch.ingest.site_match import Match, fits
+from galewatch.ingest.site_match import Match, fits, is_foreign
 from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.policy.sites.names import UNNAMED
 
@@ -32,11 +32,19 @@ class Share(NamedTuple):
         """The `logged` hosts show that the server labels its targets, even if this list is partial."""
         if not (self.match or self.others):
             return targets
-        routes = SiteRoutes({**dict(self.others), self.site: self.match})
-        labelled = chain(
-            (target.labels for target in targets), (host.labels for host in logged.hosts.values())
-        )
-        is_own = not (self.others or any(fits(self.match, labels) for labels in labelled))
+        known = [target.labels for target in targets] + [host.labels for host in logged.hosts.values()]
+
+        def is_seen(match: Match) -> bool:
+            return any(fits(match, labels) for labels in known)
+
+        matches = {**dict(self.others), self.site: self.match}
+        common = set(self.match).intersection(*matches.values()) if self.others else ()
+        if external := tuple(matcher for matcher in common if not is_seen((matcher,))):
+            matches = {
+                site: tuple(one for one in its if one not in external) for site, its in matches.items()
+            }
+            targets = [target for target in targets if not is_foreign(self.match, target.labels)]
+        routes, is_own = SiteRoutes(matches), not (self.others or is_seen(self.match))
         return [target for target in targets if routes.has_target(self.site, target.labels, is_own)]
 
 

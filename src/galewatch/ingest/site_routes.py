@@ -44,6 +44,8 @@ class SiteRoutes:
         """Those of them whose label names a cluster, by that name alone."""
         self._others: list[str] = []
         """The sites whose match requires no one value."""
+        self._patterned: dict[str, bool] = {}
+        """The named sites whose match names clusters otherwise than by `=`: whether it does so by `=~`."""
         for site, match in self.matches.items():
             equal = [matcher for matcher in compiled(match).each if matcher.operator == "=" and matcher.value]
             if required := min(equal, key=lambda matcher: matcher.label not in CLUSTER_LABELS, default=None):
@@ -52,6 +54,9 @@ class SiteRoutes:
                     self._by_cluster.setdefault(required.value, []).append(site)
             elif match:
                 self._others.append(site)
+            operators = {one.operator for one in compiled(match).each if one.label in CLUSTER_LABELS}
+            if site and operators and "=" not in operators:
+                self._patterned[site] = "=~" in operators
 
     def fitting(self, labels: Mapping[str, str]) -> list[str]:
         """Returns the sites whose match these labels fit."""
@@ -60,13 +65,21 @@ class SiteRoutes:
             likely += by_value.get(value_of(label, labels), ())
         return [site for site in likely if fits(self.matches[site], labels)]
 
-    def _hinted(self, labels: Mapping[str, str]) -> list[str]:
+    def _hinted(self, labels: Mapping[str, str], is_placed: bool) -> list[str]:
         """Returns the sites that these labels may name by another label than the match's.
 
         A `cluster` may be an exporter's own, so it is no hint if a Kubernetes cluster is named beside it.
+        A pattern may fit any name, so it counts only for a series that nothing else has placed. And a match
+        that only excludes clusters has no claim on one that it excludes.
         """
         cluster = next(filter(None, map(labels.get, CLUSTER_LABELS[1:])), labels.get(BARE_LABEL, ""))
-        if not (sites := self._by_cluster.get(cluster)):
+        sites = self._by_cluster.get(cluster, [])
+        if cluster and not is_placed:
+            patterned = self._patterned.items()
+            sites = sites + [
+                site for site, lists in patterned if lists or not is_foreign(self.matches[site], labels)
+            ]
+        if not sites:
             return []
         respelt = {**labels, **dict.fromkeys(CLUSTER_LABELS, cluster)}
         return [site for site in sites if fits(self.matches[site], respelt)]
@@ -75,8 +88,8 @@ class SiteRoutes:
         """`addressed` is the site that the request names, if it names one."""
         if not (self.named and labels):
             return addressed or UNNAMED
-        signs = {*self.fitting(labels), *([] if addressed is None else [addressed])} or {UNNAMED}
-        if len(sites := sorted(signs.union(self._hinted(labels)))) > 1:
+        signs = {*self.fitting(labels), *([] if addressed is None else [addressed])}
+        if len(sites := sorted((signs or {UNNAMED}).union(self._hinted(labels, bool(signs))))) > 1:
             return f"({' or '.join(site or 'no name' for site in sites[:3])})"
         if addressed and is_foreign(self.matches.get(addressed, ()), labels):
             return f"({addressed}, against its match)"
