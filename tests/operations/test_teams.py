@@ -30,7 +30,7 @@ def test_a_scoped_token_reaches_only_its_own_targets_and_all_of_it_is_listed(clu
     assert held["covers"] == 5
     ok(cluster, "release", "--select", "id=~h29.", "--token", token)
     assert [status("POST /v1/hold", {"target": "h299", "key": "twice"}) for _ in range(2)] == [403, 403]
-    theirs = json.loads(ok(cluster, "act", "drain_host", "h299", "--json"))["action"]["id"]
+    theirs = json.loads(ok(cluster, "act", "drain_host", "h239", "--json"))["action"]["id"]
     assert status(f"POST /v1/actions/{theirs}/cancel") == 403
     assert status("POST /v1/mode", {"kind": "drain_host", "mode": "shadow"}) == 403
 
@@ -49,7 +49,7 @@ def test_a_scoped_token_reaches_only_its_own_targets_and_all_of_it_is_listed(clu
         ("hold", None, "done"),
         ("release", None, "done"),
         ("hold", "h299", "refused"),
-        ("cancel", "h299", "refused"),
+        ("cancel", "h239", "refused"),
         ("mode", "drain_host", "refused"),
     ]
     assert [order["detail"] for order in listed[5:]] == others
