@@ -50,6 +50,30 @@ def test_a_retry_ends_when_its_action_is_resolved_as_done(retry, kind, signal, s
     assert len(rig.taken(kind)) == times
 
 
+@pytest.mark.parametrize("answers", [["void"], ["unsent"], ["unknown", "void"]], ids=str)
+@pytest.mark.parametrize(("kind", "signal"), [("drain", "hw_errors"), ("restart", "unit_failed")])
+@pytest.mark.parametrize(("state", "times"), [("done", 1), ("failed", 2)])
+def test_a_retry_that_was_claimed_and_never_ran_ends_there_too(answers, kind, signal, state, times):
+    """Bug 5480."""
+    rig = RackRig()
+    rig.ail(signal, "a0")
+    rig.run_all("failed")
+    (first,) = rig.acts
+    assert not rig.retry(kind, "a0").error
+    for _ in range(2):
+        rig.scrape(4)
+    rig.vote_for_all()
+    (retry,) = rig.runnable()
+    rig.claim(retry)
+    for answer in answers[:-1]:
+        rig.result(retry, answer)
+    assert not rig.record(records.Resolve(first, state, author="ada")).error
+    rig.result(retry, answers[-1])
+    for _ in range(2):
+        rig.run_and_settle()
+    assert len(rig.taken(kind)) == times
+
+
 def cancel(rig):
     assert not rig.record(records.Approve(rig.last_act().id, False, author="ada")).error
 

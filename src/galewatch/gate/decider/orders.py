@@ -13,7 +13,7 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import OTHER_CAUSE
-from galewatch.gate.decider.endings import Endings
+from galewatch.gate.decider.endings import SYMPTOM_GONE, Endings
 from galewatch.gate.decider.lifecycle import Lifecycle
 from galewatch.gate.decider.rules import SITE_RULE, STOP_RULE
 from galewatch.gate.decider.target_state import TargetState
@@ -155,15 +155,19 @@ class Orders(Component):
         return None
 
     def _end_retry(self, key: str, order: records.Resolve) -> None:
-        """A retry was asked of a failure, and there is none now. One that has been sent runs its course."""
+        """A retry was asked of a failure, and there is none now. One that has started runs its course."""
         targets, number = self._targets, number_of(order.action)
         if not (retry := next((one for one in targets[key].retried if one.number == number), None)):
             return
         if (act := targets[key].unfinished) and (act.kind, act.item) == (retry.kind, retry.item):
-            if act.state != "pending" or act.by != AGENT:
+            if act.started or act.by != AGENT:
                 return
             note = f"{order.author} resolved {order.action} as done, so it needs no retry"
-            self._endings.end(act, "cancelled", "none", note)
+            if act.state == "pending":
+                self._endings.end(act, "cancelled", "none", note)
+            elif act.abort in ("", SYMPTOM_GONE):  # If this attempt never ran, no other follows.
+                targets.put_act(replace(act, abort=note))
+                targets.changed.add(key)
         others = tuple(other for other in targets[key].retried if other != retry)
         targets.put(key, replace(targets[key], retried=others))
 

@@ -197,8 +197,10 @@ class Trials:
         for remedy, trial in self._latest.get(subject, {}).items():
             if trial.taken.action.id != action:
                 continue
-            if any(taken.remedy == remedy for taken in unfinished):
-                self._doubt_retry(trial)  # It may have been sent already.
+            if again := [taken for taken in unfinished if taken.remedy == remedy]:
+                if (subject, remedy) in self._world.retried:
+                    self._may_be_aborted.update(again)
+                self._doubt_retry(trial)  # It may have started already.
             else:
                 self._world.retried.pop((subject, remedy), None)
 
