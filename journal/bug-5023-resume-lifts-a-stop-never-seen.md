@@ -14,4 +14,4 @@ The console offers Stop to whoever has none, and Resume to a team's token only f
 
 **Cost.** Two more reads for each `resume`, one of which needs a gate, as its answer always did. Not timed. A script that lifts other people's stops must name them.
 
-**Left as it is.** `release` from someone who has no hold there still lifts everybody's on that target, as the manual says. It names the target, but not the people.
+**The same mistake elsewhere.** `release` and the Python client had it too: see [bugs 5481 and 5482](bug-5481-a-lift-of-what-nobody-saw.md).

@@ -200,7 +200,7 @@ def test_tokens_have_roles_and_can_be_revoked(cluster):
         assert statuses(token, "n4") == expected[role]
     cluster.json("POST", "/v1/hold", {"target": "h70"}, token=made["operate"], on="n4")
     assert records_since(cluster, start, "hold")[0]["author"] == "operate-1"
-    ok(cluster, "release", "h70")
+    ok(cluster, "release", "h70", "--placed-by", "operate-1")
     assert made["read"] not in json.dumps(records_since(cluster, start, "grant")) + ok(
         cluster, "token", "list"
     )

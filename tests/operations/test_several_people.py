@@ -1,11 +1,14 @@
 """What each person is told of other people's stops, and of holds that cover only a part. In Chromium too."""
 
+import asyncio
 import sys
 from unittest import mock
 
 import pytest
 
 from galewatch.cli import orders
+from galewatch.client import Client
+from galewatch.errors import InvalidInput
 from tests.cluster import running_cluster, small_inventory
 from tests.operations.browser import browser, console  # noqa: F401
 from tests.operations.stage import faulty, galewatch, ok
@@ -55,6 +58,39 @@ def test_resume_lifts_another_persons_stop_only_if_that_is_named_or_confirmed(cl
         assert "by ada (migration); bob (migration) too?" in ok(cluster, "resume", typed="y\n")
     ok(cluster, "stop", "--token", tokens["bob"])
     assert "Resumed" in ok(cluster, "resume", "--placed-by", "bob")
+
+
+def test_the_python_client_lifts_no_stop_that_its_caller_has_not_seen(cluster, tokens):
+    """Bug 5482."""
+
+    async def resume(**order):
+        async with Client(cluster.client) as client:
+            return await client.call("POST", "/v1/resume", order or None)
+
+    ok(cluster, "stop")
+    ok(cluster, "stop", "-m", "migration", "--token", tokens["bob"])
+    with pytest.raises(InvalidInput, match=r"stopped by bob \(migration\)"):
+        asyncio.run(resume())
+    assert stoppers(cluster) == ["admin", "bob"]
+    (bobs,) = asyncio.run(resume(own=True))["stops"]
+    assert not asyncio.run(resume(prefix=bobs["prefix"]))["stopped"]
+    ok(cluster, "stop")
+    assert not asyncio.run(resume())["stopped"]
+
+
+@pytest.mark.parametrize(
+    "what", [["h7"], ["h7", "--kind", "drain_host"], ["--select", "rack=r1", "--select", "a=b"]], ids=" ".join
+)
+def test_release_lifts_another_persons_hold_only_if_that_is_named(cluster, tokens, what):
+    """Bug 5481."""
+    ok(cluster, "hold", "h8")
+    for verb in "hold", "release":
+        ok(cluster, verb, *what)
+    ok(cluster, "hold", *what, "-m", "forensics", "--token", tokens["bob"])
+    ran = galewatch(cluster, "release", *what)
+    assert ran.code and "bob (forensics)" in ran.err
+    ok(cluster, "release", "h8")
+    ok(cluster, "release", *what, "--placed-by", "bob")
 
 
 @pytest.mark.parametrize(("name", "offered"), [("ada", ["Stop too"]), ("bob", ["Resume", "Stop too"])])

@@ -20,9 +20,8 @@ from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
 from galewatch.cli.output import fate, held_subject, printable, say, say_json
 from galewatch.client import Client
+from galewatch.client.lifts import of_other_people, signed
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.premises import AGENT
-from galewatch.log.ledger.tokens import speaks_for
 from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
@@ -139,21 +138,17 @@ def resume(
     order = {"reason": reason, "prefix": head["position"], "own": own}
     answer = ask(cluster, token, "POST", "/v1/resume", order, generation=head["generation"])
     for lifted in answer["lifted"]:
-        say(f"Lifted the stop by {_signed(lifted)}.")
+        say(f"Lifted the stop by {signed(lifted)}.")
     if answer["stopped"]:
-        whose = "; ".join(map(_signed, answer["stops"]))
+        whose = signed(*answer["stops"])
         raise InvalidInput(f"actions are still stopped by {whose}")
     say("Resumed. Whatever still needs an action is decided again.")
 
 
 def _check_meant(stops: list[dict[str, Any]], sender: str, named: list[str]) -> None:
     """Raises unless the sender has named, or now confirms, each stop that another person gave."""
-    others = [
-        stop
-        for stop in stops
-        if stop["author"] not in (AGENT, *named) and not speaks_for(sender, stop["author"])
-    ]
-    whose = "; ".join(map(_signed, others))
+    others = [stop for stop in of_other_people(stops, sender) if stop["author"] not in named]
+    whose = signed(*others)
     if not others or (sys.stdin.isatty() and typer.confirm(printable(f"Lift the stop by {whose} too?"))):
         return
     names = [*named, *(stop["author"] for stop in others)]
@@ -162,10 +157,6 @@ def _check_meant(stops: list[dict[str, Any]], sender: str, named: list[str]) -> 
         f"nothing was lifted, because actions are stopped by {whose}. To lift that too, run `{command}`."
         " To lift only your own stop, give --own"
     )
-
-
-def _signed(order: dict[str, Any]) -> str:
-    return f"{order['author']} ({order.get('reason', 'no reason given')})"
 
 
 def hold(
@@ -198,7 +189,7 @@ def hold(
         say(f"It leaves out {', and '.join(left_out)}.", style="yellow")
     if old := held.get("cut_short"):
         end = clock(old["expires"]) if "expires" in old else "released"
-        say(f"This cuts short the hold by {_signed(old)}, which was to last until {end}.", style="yellow")
+        say(f"This cuts short the hold by {signed(old)}, which was to last until {end}.", style="yellow")
 
 
 def release(

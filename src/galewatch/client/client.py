@@ -15,7 +15,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from galewatch.client import checks
+from galewatch.client import checks, lifts
 from galewatch.client.access import Access, AccessFiles
 from galewatch.client.answers import Reader, as_answer_to, as_json, as_lines, is_delimited, whole
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Unavailable
@@ -272,7 +272,7 @@ class Client:
     async def release(
         self, target: str | None = None, *, select: Sequence[str] | None = None, **fields: Any
     ) -> Json:
-        """Lifts the hold with the same target or matchers, `of` and `kind`."""
+        """Lifts the hold with the same target or matchers, `of` and `kind`. Another's needs `placed_by`."""
         body = {"target": target, "select": select, **fields}
         released: Json = await self.call("POST", "/v1/release", body, repeatable=True)
         return released
@@ -352,7 +352,7 @@ class Client:
 
         An order that lets the agent do more names the head and its generation, so that a late copy can
         neither lift a later order nor take effect after a recovery. With your own `prefix`, give its
-        `generation` too.
+        `generation` too. Without one, a resume or a release lifts nobody else's stop or hold unnamed.
         """
         # A timed hold may end its sender's longer one sooner.
         is_timed_hold = path == "/v1/hold" and isinstance(json, dict) and json.get("expires_s")
@@ -360,6 +360,10 @@ class Client:
         order = json or {} if method != "GET" and names_head else None
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
             head = await self.call("GET", "/v1/head")
+            if lifts.may_lift_anothers(path, order):
+                me = await self.call("GET", "/v1/whoami")
+                if not me.get("scope"):  # The gate lets a team's token lift only its own.
+                    lifts.check_lift(path, order, await self.call("GET", "/v1/controls"), me["name"])
             options.setdefault("generation", head.get("generation"))
             json = order | {"prefix": head["position"]} if _NAME_THE_HEAD.fullmatch(path) else json
         body = None if json is None else msgspec.json.encode(json)
