@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pytest
 import yaml
 
@@ -127,6 +128,31 @@ def test_orders_that_restrain_are_logged_while_no_gate_answers(cluster):
     listed = map(json.loads, cluster.ask("GET", "/v1/orders")[1].splitlines())
     assert sorted(row["order"] for row in listed if row["reason"] == "lag") == ["cancel", "hold", "mode"]
     cluster.json("POST", "/v1/release", {"target": "h9"})
+    cluster.json("POST", "/v1/mode", {"kind": "throttle_tenant", "mode": "live"})
+    cluster.wait_ready()
+
+
+def test_they_are_also_logged_by_a_gateway_that_has_never_heard_from_a_gate(cluster):
+    """Bug 5483."""
+    orders = [
+        ("/v1/hold", {"target": "t1"}),
+        ("/v1/mode", {"kind": "throttle_tenant", "mode": "shadow"}),
+        ("/v1/actions/a-b-1/cancel", {}),
+    ]
+
+    def give(path, body):
+        """The answer is 503 either way."""
+        said = cluster.http("POST", path, body | {"reason": "new"}, on="n1")[1]
+        return b"the record is at position" in said or b"has not read the policy" in said
+
+    with cluster.paused("gate", *cluster.running), ThreadPoolExecutor() as pool:
+        (gateway := psutil.Process(cluster.process("n1", "gateway"))).kill()
+        gateway.wait()
+        cluster.json("GET", "/v1/head", on="n1")
+        list(pool.map(lambda order: eventually(lambda: give(*order), "an answer"), orders))
+    listed = map(json.loads, cluster.ask("GET", "/v1/orders")[1].splitlines())
+    assert {row["order"] for row in listed if row["reason"] == "new"} == {"cancel", "hold", "mode"}
+    cluster.json("POST", "/v1/release", {"target": "t1", "of": "tenant"})
     cluster.json("POST", "/v1/mode", {"kind": "throttle_tenant", "mode": "live"})
     cluster.wait_ready()
 

@@ -329,6 +329,8 @@ async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
 async def _likely_type(target: str, backend: Backend) -> Target:
     """Only for those who read the order in the log. The gate decides what the target is."""
     await if_prompt(backend.catch_up(numbers=True))
+    if not backend.configured:
+        return "host"
     settings, catalog = backend.settings, backend.names.index.catalog
     known: list[Target] = [of for of in get_args(Target) if target in catalog.names(of)]
     return (settings.controls.types_on_hold(target, settings.policy.actions) or known or ["host"])[0]

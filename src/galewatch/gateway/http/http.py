@@ -53,6 +53,8 @@ _CHECK_FOR_THEMSELVES = frozenset(
 _NEED_ONLY_THE_LOG = frozenset(
     {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/v1/ready", "/metrics"}
 )
+_FOR_RESTRAINTS = frozenset({"/v1/hold", "/v1/mode", "/v1/head"})
+"""A client reads the head before a timed hold."""
 _ROUTES_OF_EVIDENCE = {
     route: route for route in ("/v1/events", "/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts")
 } | {"/v1/series": "/v1/events"}
@@ -184,10 +186,20 @@ def authorize(request: web.Request, role: Role, *, takes_scopes: bool = False) -
         cause = f"the token {grant.name!r} is limited to {scope_in_words(scope)}"
         raise _BeyondItsRights(text=f"{cause}, so it cannot give an order that binds the whole fleet")
     if request.path not in _NEED_ONLY_THE_LOG:
-        request.app[BACKEND].check_configured()
+        if not _goes_with_no_gate(request, grant.scope_for(role)):
+            request.app[BACKEND].check_configured()
         request.app[BACKEND].check_listed()
     request[_ROLE], request[_CHECKED] = role, (grant, role, takes_scopes)
     return grant.name
+
+
+def _goes_with_no_gate(request: web.Request, scope: Scope | None) -> bool:
+    """Once the log has a policy, a restraint is logged even if no gate has told this gateway anything.
+
+    In mid-upgrade, the earlier release's gates would refuse a team's cancel that names no target.
+    """
+    restrains = request.path in _FOR_RESTRAINTS or (scope is None and request.path.endswith("/cancel"))
+    return restrains and head_of(request).latest.policy > 0
 
 
 def scope_of(request: web.Request) -> Scope | None:
