@@ -8,11 +8,13 @@ from collections.abc import Iterable
 from typing import Any
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.premises import AGENT
 from galewatch.log.ledger.tokens import speaks_for
 from galewatch.matchers import Matchers, canonical
 
 Json = dict[str, Any]
+
+AGENT = "agent"
+"""As the API names Galewatch itself. The gate's own constant would double the client's time to import."""
 
 
 def may_lift_anothers(path: str, order: Json) -> bool:
