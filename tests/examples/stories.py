@@ -108,12 +108,15 @@ def ready(**by_host):
 
 DOWN = {0: True, 2: False}
 THRASHING = {node("vmstat_pgmajfault"): Rising({0: 5, 2: 5000, 12: 5})}
+KUBELET = {"instance": "h1:10250", "job": "kubelet"}
 GREEDY = {
-    series("container_cpu_usage_seconds_total", namespace="shop", container="app"): Rising(
+    series("container_cpu_usage_seconds_total", **KUBELET, namespace="shop", container="app"): Rising(
         {0: 1, 5: 9, 20: 1}
     ),
-    series("container_cpu_usage_seconds_total", namespace="shop"): Rising({0: 9}),
+    series("container_cpu_usage_seconds_total", **KUBELET, namespace="shop"): Rising({0: 9}),
     kube("pod_container_resource_requests", namespace="shop", resource="cpu"): 2,
+    series("up", **KUBELET): 1,
+    series("up", instance="10.8.0.9:8080", job="kube-state-metrics"): 1,
 }
 DEPLOY, CANARY = {10: lambda site: site.deploy(pods=10)}, {10: lambda site: site.deploy(pods=2)}
 
