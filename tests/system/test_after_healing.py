@@ -102,6 +102,15 @@ def test_a_successor_without_its_note_takes_up_its_role_though_nobody_leads(tmp_
     assert n6.in_present_role().machine.holds_log == bool(sign)
 
 
+@pytest.mark.parametrize("is_listed_as_a_worker", [False, True])
+def test_an_old_log_makes_no_member_of_a_machine_that_is_listed_as_a_worker(tmp_path, is_listed_as_a_worker):
+    scene = Scene(tmp_path)
+    n6 = replace(scene.local_machines["n6"], data=folder(tmp_path / "n6", LOG))
+    if is_listed_as_a_worker:
+        roster.write(n6, RosterFile(9, [*scene.listing(*FOUNDERS).machines, n6.machine]))
+    assert asyncio.run(role._seems_a_member(n6)) != is_listed_as_a_worker
+
+
 @pytest.mark.parametrize("is_learner", [False, True])
 def test_a_worker_that_becomes_a_learner_sets_aside_the_log_that_it_once_held(
     tmp_path, monkeypatch, is_learner

@@ -62,9 +62,14 @@ async def until_role_changes(local_machine: LocalMachine) -> None:
 
 
 async def _seems_a_member(local_machine: LocalMachine) -> bool:
-    """Whether its data folder holds this cluster's log, or its roster or any member's log lists it as one."""
+    """Whether its data folder holds this cluster's log, or its roster or any member's log lists it as one.
+
+    The log of a machine that is listed as a worker is no sign. It may be of a history that was given up.
+    """
     cluster, data, name = local_machine.cluster, local_machine.data, local_machine.machine.name
-    if holds_entries(data) and origin(data) == (cluster.id, cluster.generation):
+    own = roster.read(local_machine)
+    is_worker = own.index and any(one.name == name and not one.holds_log for one in own.machines)
+    if not is_worker and holds_entries(data) and origin(data) == (cluster.id, cluster.generation):
         return True
     known = roster.members(local_machine)
     with contextlib.closing(Fanout(local_machine, Port.LOG)) as logs:
