@@ -119,6 +119,22 @@ def test_no_login_keeps_a_right_that_the_setting_no_longer_gives_its_groups(seed
         setting = new
 
 
+@pytest.mark.parametrize("try_s", [0.1, 0.5])
+@pytest.mark.parametrize("groups", [None, {"a": Group("admin")}, {"a": Group("read"), "b": Group("admin")}])
+def test_a_stream_of_logins_does_not_keep_a_change_of_the_setting_out(groups, try_s):
+    log, old = Log(), SignOn("https://sso.example", "galewatch", {"a": Group("read")})
+    new, changed = groups and msgspec.structs.replace(old, groups=groups), []
+    for number in map(str, range(3)):
+        before = log.ledger.last.index
+        log.restate(logins.before_setting(log.table, old, new, "", log.now))
+        log.now += try_s
+        if not logins.wait_s(log.table, log.now):
+            log.log_in(number, "pia@example.com", [Right("read")], log.now)
+        changed.append(log.ledger.last.index != before)
+    assert changed == [True, True, False]
+    assert not logins.wait_s(log.table, log.now + logins.WAIT_S)
+
+
 def test_a_cutoff_that_there_is_no_room_for_then_binds_everybody(monkeypatch):
     monkeypatch.setattr(tokens, "CUTOFFS_MAX", 1)
     log = Log()

@@ -1,5 +1,6 @@
 """Single sign-on: gives a person an ordinary token for an ID token. These routes need no token themselves."""
 
+import asyncio
 import base64
 import contextlib
 import hmac
@@ -102,6 +103,8 @@ async def _grant(backend: Backend, grant: Grant, issued_at: float) -> None:
     await check_members_keep_rights(backend)
     for _ in range(TRIES):
         await backend.tokens.reach(await backend.log.barrier())
+        if wait_s := logins.wait_s(backend.tokens.table, backend.log.clock.time()):
+            await asyncio.sleep(wait_s)
         if refusal := backend.tokens.table.receipt_for(grant):
             raise InvalidInput(refusal)
         if refusal is not None:

@@ -14,6 +14,14 @@ from galewatch.log.ledger.tokens import Grant, Right, Tokens, person_named
 LOGIN_S = 12 * 3600.0
 LAST_ORDER_S = 30.0
 """How long a login lasts once it has begun to change the setting in a way that ends it."""
+WAIT_S = 2.0
+"""How long new logins wait for a change of the setting."""
+WAITS_APART_S = 10.0
+"""Asking them to wait outdates the change too, so one that ends no login asks only this often."""
+
+
+def wait_s(table: Tokens, now: float) -> float:
+    return min(WAIT_S, max(0.0, table.logins_wait_until - now))
 
 
 def check_not_void(table: Tokens, email: str, issued_at: float, now: float) -> None:
@@ -47,6 +55,7 @@ def before_setting(
     """Ends the logins that may rest on what the new setting takes away. `sender` is a token's digest.
 
     A login does not say which groups gave it a right, so it ends if any group with that right changes.
+    New logins are asked to wait, or a stream of them would keep the setting out of the log.
     """
     if old is None or new is None or (old.issuer, old.client_id) != (new.issuer, new.client_id):
         ended = list(table.logins.values())
@@ -58,7 +67,10 @@ def before_setting(
         expires = min(own.expires or 0, now + LAST_ORDER_S)
         lifetime_s = (own.expires_s or 0) - ((own.expires or 0) - expires)
         amended.logins[sender] = replace(own, expires=expires, expires_s=lifetime_s)
-    return None if amended.logins == table.logins else amended
+    may_be_held_off = table.logins and old != new and now > table.logins_wait_until + WAITS_APART_S
+    if amended.logins == table.logins and not may_be_held_off:
+        return None
+    return replace(amended, logins_wait_until=now + WAIT_S)
 
 
 def after_setting(table: Tokens, sender: str) -> Tokens | None:

@@ -164,6 +164,8 @@ class Tokens(msgspec.Struct):
     """How many of the oldest receipts are from before an upgrade from 0.9.0."""
     revoked: dict[str, str] = {}
     """By digest, the oldest first: the names of tokens that could send, whose senders may still be trying."""
+    logins_wait_until: float = 0.0
+    """A log time. Each login outdates a change of the setting `oidc`, so they let it go first."""
 
     def withdraw(self, name: str) -> None:
         if (grant := self.granted.pop(name, None)) and grant.may("send"):
