@@ -8,6 +8,7 @@ The designs of the checker, the simulator and the benchmark are in [the journal'
 | [The tests that were replaced for 0.11.0](0.11.0-review-of-tests.md) | A model-run review of the planted bugs, the simulator's judges and the tests of recovery | No planted bug was dropped. Two changes were too loose, and are tightened | The checker's changes for 0.11.0 were not read |
 | [Held-up heartbeats and stalls, before 0.11.0](0.11.0-stalls.md) | Keep senders out by dead gateways, refusals and upgrades, and plant errors for the checker | Three new ways to act on healthy hosts, two of them fixed. The checker had stopped enforcing a brake | Small fleets, and four of the seven fixes were not run |
 | [Healing and restores, before 0.11.0](0.11.0-healing.md) | A record under lost members, a mixed cluster, and repairs after a healing | Three bugs. Two lose acknowledged events after a restore by hand, and one of those is fixed | Small fleets on a crowded host, with no TLS |
+| [Rights and sites, before 0.11.0](0.11.0-rights-and-sites.md) | Tokens through an upgrade under kills, floods of logins, and matches that are patterns | No token was lost or revived. Three bugs from the fixes, all fixed | A mock issuer and small tables |
 | [The core before 0.11.0](0.11.0-core.md) | Four records under faults, random input across layouts, and scenes of overload and rate limits | Nothing lost or repeated. Five open bugs, two of them new since 0.10.0 | Four shared cores, and small fleets |
 | [The operator's tools, before 0.11.0](0.11.0-operators.md) | One repair in the middle of another, and upgrades from 0.10.0 | Six bugs. Two lose or misreport acknowledged events after a restore by hand | Small fleets on one host, with no TLS |
 | [The outside cases on 0.10.0](the-outside-cases.md) | All 459 reproductions and feature checks, on the final code | 371 held unchanged and 74 as adapted copies, 9 failed, and 5 were not staged | A crowded host, so two late results may hide a regression |
