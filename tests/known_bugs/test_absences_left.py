@@ -7,9 +7,11 @@ from tests.evidence.stage import Stage
 from tests.evidence.test_catching_up import play
 from tests.gate.deploys.test_replaced_in_turn import V1, V2, on_v2, paged, swap
 from tests.gate.pods import Web
-from tests.known_bugs.staging import with_control
+from tests.known_bugs.staging import given, with_control
 from tests.runbooks.asking import START, measure, serving
 from tests.runbooks.gateway import Gateway
+from tests.runbooks.site import DRAINS, Site
+from tests.runbooks.test_brakes import BRAKE, MUTE, beat
 from tests.runbooks.test_counter_resets import POLICY
 from tests.runbooks.test_held_values_and_late_series import replay_into_a_store
 from tests.runbooks.test_totals_under_new_starts import states_over
@@ -99,3 +101,15 @@ def test_5503_a_slow_replay_of_a_subject_that_began_in_the_outage_is_not_acted_o
         stage.hardware(50, gap_s=0, ago_s=60)
         stage.expire()
     assert stage.state() != "firing"
+
+
+@with_control("beats", 30, 1, "5506: a row that fired before it learnt its lag takes that for 0")
+def test_5506_a_host_that_is_always_late_ends_a_silence_that_began_with_no_usual_lag(beats):
+    """After one heartbeat a row knows no lag, as after an upgrade from 0.10.0."""
+    site, others = Site(MUTE + DRAINS + BRAKE), {f"h{at}": 0 for at in range(1, 6)}
+    beat(site, 30, **others)
+    beat(site, beats, h0=50, **others)
+    beat(site, 55, **others)
+    given(list(site.acted()) == ["drain h0"])
+    beat(site, 60, h0=50, **others)
+    assert list(site.acted()) == ["drain h0", "undrain h0"]

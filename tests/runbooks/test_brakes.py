@@ -117,6 +117,16 @@ def test_heartbeats_that_were_held_up_for_a_whole_silence_end_none(usual_lag_s):
     assert list(site.acted()) == ["drain h0", "undrain h0"]
 
 
+def test_a_person_is_told_while_a_silence_stands_only_because_heartbeats_are_stale():
+    site, others = Site(MUTE + DRAINS + BRAKE), {f"h{at}": 0 for at in range(1, 6)}
+    beat(site, 30, h0=0, **others)
+    beat(site, 55, **others)
+    for lags_s, is_paged in ({}, False), ({"h0": 50}, True), ({}, False), ({"h0": 0}, False):
+        beat(site, 60, **lags_s, **others)
+        page = site._gate.memory.pages.listed.get("behind heat")
+        assert bool(page and not page.resolved) == is_paged
+
+
 @pytest.mark.parametrize("lag_s", [60, 200])
 def test_stale_heartbeats_are_no_health_to_a_brake(lag_s):
     site = Site(MUTE + DRAINS + BRAKE)
