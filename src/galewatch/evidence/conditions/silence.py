@@ -76,7 +76,7 @@ def _held_back(table: ConditionTable, time: float, for_s: float) -> list[int]:
     rows = table.stirring_rows
     if table.rule.silent_for_s:  # A stale heartbeat is filed at the threshold. See `arrivals.py`.
         rows = rows[rows["flags"] & FIRES != 0]
-        return rows["slot"][(rows["value"] == table.rule.fires).all(axis=1)].tolist()
+        return sorted(rows["slot"][(rows["value"] == table.rule.fires).all(axis=1)].tolist())
     rows = rows[rows["base_behind_until"] > 0]
     until, fall, fires = rows["base_behind_until"], rows["base_fall"], rows["flags"] & FIRES != 0
     is_held = (fires | (fall == LOST_ITS_PACE)) & (time <= rows["heard"] + table.rule.unknown_after_s)
