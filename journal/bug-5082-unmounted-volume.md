@@ -13,4 +13,4 @@ An impossible name is certainly absent, and a pull secret with one is ignored: t
 **Tests.** `test_5082_*` in `test_templates_that_cannot_start.py`, and the seeded test of rollbacks in `test_leaving_alone.py`. The older tests' volumes were not mounted, which hid this, and now they are.
 No kubelet or scheduler ran in them.
 
-**Cost.** Fewer look-ups. A volume that only an injected sidecar mounts is no longer checked.
+**Cost.** Fewer look-ups. A volume that only an injected sidecar mounts was no longer checked, which was [bug 5600](bug-5600-a-volume-that-a-sidecar-mounts.md).

@@ -9,7 +9,14 @@ import math
 
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import ChangeDeclined, is_name, some_of
-from galewatch.actuators.kubernetes.references import SETTING, Reference, pull_secrets, references
+from galewatch.actuators.kubernetes.references import (
+    SETTING,
+    Reference,
+    has_unmounted_volume,
+    mounted_by_sidecars,
+    pull_secrets,
+    references,
+)
 from galewatch.actuators.kubernetes.workloads import WORKLOADS
 
 _DEVICE_APIS = [f"apis/resource.k8s.io/{version}/namespaces/{{}}" for version in ("v1", "v1beta2", "v1beta1")]
@@ -34,17 +41,20 @@ async def check_can_start(api: Api, target: Object, template: Object, version: s
     What is unknown counts as present only if the workload's present template needs it too. That the old
     version's pods still run proves nothing, since a pod outlives what it was started with.
     """
-    needed, present = references(target, template), target["spec"]["template"]
+    workload, present = WORKLOADS[target["kind"]](api, target), target["spec"]["template"]
+    pods = await workload.pods() if has_unmounted_volume(template) else []
+    also_mounted = mounted_by_sidecars(template, present, pods)
+    needed = references(target, template, also_mounted)
     # No Secret ever had an impossible name, so the version has always done without it.
     wanted = needed | {secret for secret in pull_secrets(template) if is_name(secret.name)}
     gone, unknown = await _look_up(api, target["metadata"]["namespace"], wanted)
     if missing := _in_words(gone & needed):
         raise ChangeDeclined(f"{version} cannot start without {missing}, which must be restored")
-    in_use = references(target, present) | pull_secrets(present)
+    in_use = references(target, present, also_mounted) | pull_secrets(present)
     in_use |= {Reference(reference.kind, reference.name) for reference in in_use}
     if not (doubtful := (gone | unknown) - in_use) or not _stops_a_pod_first(target):
         return
-    if not await WORKLOADS[target["kind"]](api, target).serves_from_other_than(template):
+    if not await workload.serves_from_other_than(template):
         return
     risk = f"it would stop a serving pod first, and {version}"
     if lost := _in_words(doubtful & gone):

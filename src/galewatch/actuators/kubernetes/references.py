@@ -68,8 +68,23 @@ class Reference(NamedTuple):
         return f"the key {self.key} of " * bool(self.key) + f"the {self.kind} {self.name}"
 
 
-def references(workload: Object, template: Object) -> set[Reference]:
-    return set(_of_pod(template["spec"] | {"volumes": _volumes_in_use(workload, template["spec"])}))
+def references(workload: Object, template: Object, also_mounted: set[str]) -> set[Reference]:
+    pod = template["spec"]
+    return set(_of_pod(pod | {"volumes": _volumes_in_use(workload, pod, also_mounted)}))
+
+
+def has_unmounted_volume(template: Object) -> bool:
+    return bool(_volume_names(template) - _mounted_by(_containers(template["spec"])))
+
+
+def mounted_by_sidecars(template: Object, present: Object, pods: list[Object]) -> set[str]:
+    """The volumes that containers which a webhook injects would mount, as far as the present pods show.
+
+    They cannot show it of a volume that the present template has dropped, so that counts as mounted.
+    """
+    own = {container.get("name") for one in (template, present) for container in _containers(one["spec"])}
+    injected = [one for pod in pods for one in _containers(pod["spec"]) if one["name"] not in own]
+    return _mounted_by(injected) | (_volume_names(template) - _volume_names(present)) if injected else set()
 
 
 def pull_secrets(template: Object) -> set[Reference]:
@@ -78,17 +93,29 @@ def pull_secrets(template: Object) -> set[Reference]:
     return {Reference("Secret", secret.get("name", "")) for secret in listed}
 
 
-def _volumes_in_use(workload: Object, pod: Object) -> list[Object]:
+def _containers(pod: Object) -> list[Object]:
+    return [*pod.get("containers", ()), *pod.get("initContainers", ())]
+
+
+def _volume_names(template: Object) -> set[str]:
+    return {volume["name"] for volume in template["spec"].get("volumes", ())}
+
+
+def _mounted_by(containers: list[Object]) -> set[str]:
+    return {
+        mount["name"]
+        for container in containers
+        for mount in (*container.get("volumeMounts", ()), *container.get("volumeDevices", ()))
+    }
+
+
+def _volumes_in_use(workload: Object, pod: Object, also_mounted: set[str]) -> list[Object]:
     """The kubelet skips a volume that no container uses, but the scheduler waits for every claim.
 
     A StatefulSet makes its own claims, which take the place of the volumes with their names.
     """
     replaced = {claim["metadata"]["name"] for claim in workload["spec"].get("volumeClaimTemplates", ())}
-    mounted = {
-        mount["name"]
-        for container in (*pod["containers"], *pod.get("initContainers", ()))
-        for mount in (*container.get("volumeMounts", ()), *container.get("volumeDevices", ()))
-    }
+    mounted = _mounted_by(_containers(pod)) | also_mounted
     return [
         volume
         for volume in pod.get("volumes", ())

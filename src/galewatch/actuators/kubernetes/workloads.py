@@ -67,8 +67,11 @@ class Workload(abc.ABC):
     async def serves_from_other_than(self, template: Object) -> bool:
         """Says whether rolling this template out would replace a pod that is serving."""
         staying = await self._revisions(lambda other: other == template)
-        pods = await self._selected("api/v1", "pods")
+        pods = await self.pods()
         return any(is_serving(pod) and labels(pod).get(self.revision_label) not in staying for pod in pods)
+
+    async def pods(self) -> list[Object]:
+        return await self._selected("api/v1", "pods")
 
     @property
     @abc.abstractmethod
