@@ -5,6 +5,8 @@
 **How it showed.** n6 to n8 healed n1 to n3. With those three down, n1 to n5 were restored by hand from older copies, and acknowledged events and a hold. The power failed, and n6 to n8 were back 10 s before the five.
 They elected n6, and answered as a ready cluster with none of the events and no hold. The logs of n4 and n5 failed. In [bug 5542](bug-5542-workers-revive-an-old-log.md) the same path lost the restored history on every machine that answered.
 
+It is a race, and that was one run of three. In another the restored five prevailed, but 25 s later the three still said that they were ready, in generation 0 and with no hold. The third showed nothing, and nor did a control in which only two came back.
+
 It did not show when the three started beside running members, started together with them, or thawed. They were made workers first, or took the restored entries by relay.
 
 **Cause, by reading.** A generation's high term keeps restored members from voting for the three. But three need no other vote. They learn the high term from n4 and n5, which are members in both histories, and a member follows any leader of a higher term.

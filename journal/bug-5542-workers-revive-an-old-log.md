@@ -17,6 +17,6 @@ With no sealed segment it did not show, probably because relayed entries had rep
 
 **What is left.** The roster is written a few seconds after the machine becomes a worker. Until then, and if it never hears the restored cluster, this is [bug 5540](bug-5540-three-later-members-revive-their-history.md).
 
-**Test.** `test_an_old_log_makes_no_member_of_a_machine_that_is_listed_as_a_worker`.
+**Test.** `test_an_old_log_makes_no_member_of_a_machine_that_is_listed_as_a_worker`. On real processes, the scene passed once with the fix, and once without it when only two workers came back. The scene of bug 5052 still passes.
 
 **Cost.** One more read of the roster every 3 s, on a worker that has yet to hear a leader.
