@@ -30,3 +30,19 @@ Two mistakes of ours showed only when the fixtures were opened:
 
 - The first `healed` was not healed. We had waited for the worker's status to name a gate, which a worker's always does. It now waits for the list of members and for a seal in the newcomer's folder, and the test checks the members.
 - A fixture fails for its first ten minutes, since the test expects the deadline of an action that was under way to have passed.
+
+## What the first fixes cost
+
+`galewatch bench hard-leader-killed --duration 36`, with 0.10.0 and commit `d001c62a` in turn on 32 quiet cores, on seeds 50101 to 50103, at a gauge of 54 to 56 ms. [Performance](../docs/performance.md) has the table.
+No action was missed, and every promise was kept. The p99 was higher on all three seeds, by 0.02, 0.11 and 0.23 s, and the p99 of events' acknowledgements by 90 to 170 ms. The fixes were not measured apart from the refused work, so we do not know which of them that is.
+C has 8,317 lines, against 0.10.0's 8,250. The refused work added those, and they are still to be taken out.
+
+## What the testers showed about the fixes
+
+Each section's fixes went to a new, model-run tester for about half an hour, and [each tester found something](tests/README.md).
+
+- **Rules about absence have many ways in.** A silence can be Galewatch's own doing through a refusal, a dead gateway, a sender's back-off, a new token or an upgrade, and the first fix knew only some. The same went for slow replays.
+- **A fix of loss can cause one.** Letting a healed successor take up its role again (5052) let three former members revive an old log (5542).
+- **A looser checker hid a wrong action.** Its allowance for held-up heartbeats also made those hosts healthy to a brake. Only the independent review saw that.
+
+Two causes of chance failures in CI turned up only in whole runs. The tests in `tests/operations` shared one cluster across files, so a rack's budget was spent or not depending on which worker got which files. And the fixtures of old releases have fixed ports, so they fail beside any other cluster that uses those.
