@@ -67,3 +67,4 @@ Tests of particular fixes, and reviews of changed checks:
 - [Testing the fixes of holds, vetoes, retries and severities for 0.11.0](0.11.0-orders.md)
 - [Testing the fixes of absent and late evidence for 0.11.0](0.11.0-absence.md)
 - [Testing the second fixes of held-up heartbeats and orders for 0.11.0](0.11.0-second-fixes.md)
+- [Testing the actuators' fixes for 0.11.0](0.11.0-actuators.md)
