@@ -123,3 +123,24 @@ def test_a_well_host_that_is_moved_after_the_errors_began_holds_nothing_back(rep
     for _ in range(5):  # Within one slot.
         assert web.proposed == (("v2", "v1") if is_a_move else None)
         web.scrape([5, *(one for one in staying if one not in failing)], failing, times=1)
+
+
+@pytest.mark.parametrize("signal", [None, "latency_ms", "error_rate"])
+def test_a_host_that_came_just_before_the_next_notice_does_not_clear_a_version_that_was_failing(signal):
+    web = Web(10)
+    for host in (0, 4):
+        runs_on(web, [host])
+        web.scrape([host], times=10)
+    web.deploy("v2")
+    web.scrape([4])
+    web.scrape(bad=[4])
+    runs_on(web, [5])
+    if signal:
+        web.wait(0.1)
+        web.send(signal, 0, service="web", host="h5")
+    web.deploy("v3")
+    web.send("error_rate", 0, service="web", host="h5")
+    web.wait(1.3)
+    web.send("error_rate", 0.1, 0.1, 0.1, service="web", host="h5")
+    web.wait(0.1)
+    assert web.proposed == ("v3", "v1")

@@ -16,7 +16,12 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.judging.look_back import look_back_s, metered_since, without_residual_errors
 from galewatch.evidence.deploys.releases import positions_after_reset
-from galewatch.evidence.deploys.storage.instance_periods import WHOLE_SERVICE, all_traces, first_heard
+from galewatch.evidence.deploys.storage.instance_periods import (
+    WHOLE_SERVICE,
+    all_traces,
+    first_heard,
+    first_sample,
+)
 from galewatch.evidence.deploys.storage.ledger import InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.traces import (
     DROPPED,
@@ -107,8 +112,18 @@ class ServiceInstances:
 
     def had_spoken(self, instance: InstancePeriod, end: float) -> bool:
         """Tells whether it had sent a sample of its own by then. Samples from before it got its version or
-        its name are those of an earlier period, which has its own place in the count."""
-        return max(self.first_heard(instance), self._own_from(instance)[0]) < end
+        its name are those of an earlier period, which has its own place in the count.
+
+        A host that has only just joined needs a sample that is judged. Its other signals show that it runs,
+        but not on which version, so they do not let it take the place of the host that it replaced.
+        """
+        has_just_joined = not instance.is_named and instance.since + MOMENT_S > end
+        heard = (
+            first_sample(instance.traces.values(), math.inf)
+            if has_just_joined
+            else self.first_heard(instance)
+        )
+        return max(heard, self._own_from(instance)[0]) < end
 
     def _own_from(self, instance: InstancePeriod) -> Moment:
         if instance.version is None:
